@@ -5,8 +5,6 @@
 namespace stripecache {
 namespace {
 
-// TCP receivers delay the acknowledgement of one small segment, but not that of two.
-constexpr size_t kFastProbeSize = 2;
 // The shortest reply has this many bytes before its last one, which must follow the commit.
 constexpr size_t kMaxProbeCount = 3;
 constexpr size_t kMinDeleteBatchSize = 256;

@@ -1,5 +1,6 @@
 #include "gateway/socket_stream.h"
 
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <poll.h>
@@ -10,7 +11,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "gateway/socket_state.h"
 #include "net/connection/socket.h"
 #include "net/tls/tls_stream.h"
 
@@ -43,6 +43,18 @@ constexpr Duration kMinReadAheadPause = 100ms;
 constexpr Duration kReadAheadTimeout = 500ms;
 
 Status MakeTimeoutError() { return {StatusCode::kUnavailable, "the connection timed out"}; }
+
+bool PollSocket(int socket, int events, Duration timeout = 0s) {
+  pollfd descriptor{socket, static_cast<int16_t>(events), 0};
+  const timespec time{timeout / 1s, timeout % 1s / 1ns};
+  return ppoll(&descriptor, 1, &time, nullptr) > 0;
+}
+
+size_t GetUnacknowledgedBytes(int socket) {
+  int size_bytes = INT32_MAX;
+  ioctl(socket, SIOCOUTQ, &size_bytes);
+  return size_bytes;
+}
 
 tcp_info GetTcpInfo(int socket) {
   tcp_info info{};
@@ -81,18 +93,20 @@ Result<std::string_view> SocketStream::PeekBytes() {
 
 Status SocketStream::ReadBytes(MutableByteSpan destination) {
   while (!destination.empty()) {
-    size_t size = 0;
-    if (input_.empty() && destination.size() >= input_block_.size()) {
-      ASSIGN_OR_RETURN(size, ReceiveBytes(destination, stall_timeout_));
-    } else {
-      RETURN_IF_ERROR(FillInput(stall_timeout_));
-      size = std::min(destination.size(), input_.size());
-      std::memcpy(destination.data(), input_.data(), size);
-      ConsumeBytes(size);
-    }
+    ASSIGN_OR_RETURN(const size_t size, ReadSome(destination));
     destination = destination.subspan(size);
   }
   return {};
+}
+
+Result<size_t> SocketStream::ReadSome(MutableByteSpan destination) {
+  if (input_.empty() && destination.size() >= input_block_.size())
+    return ReceiveBytes(destination, stall_timeout_);
+  RETURN_IF_ERROR(FillInput(stall_timeout_));
+  const size_t size = std::min(destination.size(), input_.size());
+  std::memcpy(destination.data(), input_.data(), size);
+  ConsumeBytes(size);
+  return size;
 }
 
 size_t SocketStream::GetPendingInputBytes() const {
@@ -100,7 +114,10 @@ size_t SocketStream::GetPendingInputBytes() const {
          GetUnreadBytes(socket_);
 }
 
-Status SocketStream::CheckInputIsOpen() const { return stripecache::CheckInputIsOpen(socket_); }
+Status SocketStream::CheckInputIsOpen() const {
+  if (!PollSocket(socket_, POLLRDHUP)) return {};
+  return {StatusCode::kUnavailable, "the client has closed the connection or its sending side"};
+}
 
 void SocketStream::ReadAheadForFin(bool is_peer_local) {
   // While writes follow each other closely, these calls leave a proxy no backlog. Waiting at each

@@ -16,6 +16,9 @@
 
 namespace stripecache {
 
+// TCP receivers delay the acknowledgement of one small segment, but not that of two.
+inline constexpr size_t kFastProbeSize = 2;
+
 // One thread uses a stream. Buffered output is sent during every wait for input, so the replies to
 // a pipeline share packets. After a failure, writes do nothing and reads fail.
 class SocketStream final : public ByteSource {
@@ -47,11 +50,14 @@ class SocketStream final : public ByteSource {
   Result<std::string_view> PeekBytes() override;
   void ConsumeBytes(size_t size) override { input_ = input_.subspan(size); }
   Status ReadBytes(MutableByteSpan destination) override;
+  // Returns at least one byte. Requires that `destination` is not empty.
+  Result<size_t> ReadSome(MutableByteSpan destination);
   // Returns the bytes that can be read without waiting.
   size_t GetPendingInputBytes() const;
   Duration GetInputIdleTime() const { return std::chrono::steady_clock::now() - input_time_; }
 
   int GetSocket() const { return socket_; }
+  bool UsesTls() const { return uses_tls_; }
   // Whether the condition that the output waits for is still false.
   bool IsOutputBlocked() const { return !is_output_ready_(); }
   bool HasOutputFailed() const { return !output_status_.IsOk(); }

@@ -1,7 +1,7 @@
 find_package(Boost 1.74 REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(pugixml REQUIRED)
-stripecache_add_component(s3 DEPENDENCIES stripecache_gateway Boost::headers OpenSSL::SSL
+stripecache_add_component(s3 DEPENDENCIES stripecache_gateway Boost::headers OpenSSL::Crypto
                                           pugixml::pugixml isal)
 stripecache_add_fuzzer(s3_fuzzer stripecache_s3)
 

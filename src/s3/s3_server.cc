@@ -1,7 +1,6 @@
 #include "s3/s3_server.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
 
 #include "common/text.h"
 #include "s3/operations/router.h"
@@ -12,6 +11,21 @@ namespace {
 // Longer than the time for which clients keep an idle connection.
 constexpr Duration kIdleTimeout = 10min;
 constexpr size_t kMaxDatasetsCount = 256;
+
+// Any web page can make a browser send a request to loopback. If the page's own name resolves to
+// loopback, the browser sends that name, and no Origin.
+Status RefuseWebPage(const HttpRequest& request, std::string_view domain) {
+  const std::string name = '.' + GetHostName(request);
+  const bool is_address =
+      name.starts_with(".[") || name.find_first_not_of(".0123456789") == std::string::npos;
+  if (!is_address && !name.ends_with(".localhost") && !name.ends_with(fmt::format(".{}", domain))) {
+    return MakeError(S3Error::kAccessDenied,
+                     "a gateway without tokens serves the host {} only if that is its --domain",
+                     QuoteText(name.substr(1)));
+  }
+  if (!request.headers.contains("origin")) return {};
+  return MakeError(S3Error::kAccessDenied, "a gateway without tokens serves no web page");
+}
 
 XmlWriter DescribeError(const Status& status) {
   const std::string& message = status.GetMessage();
@@ -32,33 +46,36 @@ class S3Server::Connection {
       : server_(server),
         gateway_(gateway),
         token_(token),
-        socket_(socket, gateway.options.stall_timeout),
-        is_transport_allowed_(gateway.AllowsPlainText(socket)) {}
+        stream_(socket, gateway.options.stall_timeout, gateway.read_ahead_account),
+        allows_plain_text_(gateway.AllowsPlainText(socket)) {
+    // RunCall refuses plain text, with an error that an S3 client can read.
+    stream_.AcceptTls(gateway.credentials.GetTls(), /*allows_plain_text=*/true);
+  }
 
   void ServeRequests() {
-    if (!socket_.WaitForInput(kIdleTimeout) || !SelectTransport().IsOk()) return;
     while (WaitForRequest() && ServeRequest()) continue;
-    socket_.FinishOutput();
+    stream_.FinishOutput();
   }
 
  private:
-  Status SelectTransport() {
-    if (!socket_.StartsWithTls()) return {};
-    ASSIGN_OR_RETURN(const SslContext context, gateway_.credentials.GetTls().GetServerContext());
-    is_transport_allowed_ = true;
-    return socket_.StartTls(*context);
+  bool WaitForRequest() {
+    stream_.SetDeadline(std::chrono::steady_clock::now() + kIdleTimeout);
+    const bool has_input = !input_.GetBytes().empty() || stream_.WaitForRequest().IsOk();
+    stream_.SetDeadline(TimePoint::max());
+    return has_input;
   }
 
-  bool WaitForRequest() {
-    if (input_.GetBytes().empty() && !socket_.WaitForInput(kIdleTimeout)) return false;
-    const Result<bool> is_at_end = input_.IsAtEnd();
-    return is_at_end.IsOk() && !*is_at_end;
+  Result<size_t> ReceiveBytes(MutableByteSpan destination) {
+    Result<size_t> size = stream_.ReadSome(destination);
+    if (size.IsOk()) return size;
+    return MakeError(S3Error::kRequestTimeout, "the request is incomplete: {}",
+                     size.GetStatus().GetMessage());
   }
 
   // Returns whether the connection can serve another request.
   bool ServeRequest() {
     HttpRequestReader reader(input_);
-    S3Call call{gateway_, memory_, socket_, reader};
+    S3Call call{gateway_, memory_, stream_, reader};
     ++gateway_.counters.command_count;
     const Status status = RunCall(call);
     if (status.IsOk()) return call.KeepsConnection();
@@ -74,7 +91,7 @@ class S3Server::Connection {
 
   Status RunCall(S3Call& call) {
     ASSIGN_OR_RETURN(call.request, call.reader.ReadHead());
-    if (!is_transport_allowed_)
+    if (!stream_.UsesTls() && !allows_plain_text_)
       return MakeError(S3Error::kAccessDenied,
                        "use HTTPS, or start the gateway with --allow-plain-text");
     if (Status status = AuthenticateCall(call); !status.IsOk()) {
@@ -113,9 +130,7 @@ class S3Server::Connection {
   Status AdmitAnonymousCall(S3Call& call, const std::optional<RequestSignature>& signature) const {
     const HttpRequest& request = call.request;
     if (const std::optional<Peer> peer = gateway_.credentials.GetAnonymousPeer()) {
-      // Any web page can make a browser send a request to loopback.
-      if (request.headers.contains("origin"))
-        return MakeError(S3Error::kAccessDenied, "a gateway without tokens serves no web page");
+      RETURN_IF_ERROR(RefuseWebPage(request, server_.options_.domain));
       call.peer = *peer;
       return {};
     }
@@ -135,9 +150,9 @@ class S3Server::Connection {
   GatewayContext& gateway_;
   ConnectionToken& token_;
   BudgetAccount memory_{gateway_.budget};
-  HttpSocket socket_;
-  InputBuffer input_{std::bind_front(&HttpSocket::ReceiveSome, &socket_)};
-  bool is_transport_allowed_;
+  SocketStream stream_;
+  InputBuffer input_{std::bind_front(&Connection::ReceiveBytes, this)};
+  const bool allows_plain_text_;
   // Of the latest signed request.
   std::pair<TokenId, std::chrono::sys_days> signer_name_;
   std::optional<S3Signer> signer_;

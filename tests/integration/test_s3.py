@@ -276,6 +276,21 @@ def test_lost_file_is_listed_and_fails_its_read(s3, shared_cluster):
         read_object(s3, "losses", "table/1")
 
 
+def test_dataset_in_a_full_cache_is_complete_or_raises(start_cluster):
+    cluster = start_cluster(nodes=3, memory="48MB", groups=4, s3=True)
+    s3 = create_s3_client(cluster.s3_address, retries={"mode": "standard", "max_attempts": 10})
+    keys = [f"table/day={day:03}/0" for day in range(200)]
+    for key in keys:
+        s3.put_object(Bucket="full", Key=key, Body=os.urandom(MIB))
+
+    with expect_s3_error("DataLost"):
+        for key in list_names(s3, "full", Prefix="table/", PaginationConfig={"PageSize": 50}):
+            read_object(s3, "full", key)
+    assert list_names(s3, "full") == keys
+    s3.delete_objects(Bucket="full", Delete={"Objects": [{"Key": key} for key in keys]})
+    assert list_names(s3, "full") == []
+
+
 def test_host_can_name_the_bucket(s3, s3_gateway):
     send_request(s3_gateway.address, "PUT", "/a/b", b"value", {"Host": "hosted.localhost:9000"})
     assert read_object(s3, "hosted", "a/b") == b"value"

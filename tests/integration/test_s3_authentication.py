@@ -1,9 +1,14 @@
 """Signatures with the keys of the cluster's tokens."""
 
+import io
+import os
+
 import pytest
+from tls_support import REMOTE_HOST, create_certificate
 
 from harness import wait_until
 from s3_harness import (
+    MIB,
     create_s3_client,
     expect_s3_error,
     list_names,
@@ -139,5 +144,28 @@ def test_nodes_give_a_gateway_only_the_keys_of_tokens_within_its_own(teams, star
 
 
 def test_gateway_without_tokens_serves_no_web_page(s3_gateway):
-    headers = {"Origin": "http://example.invalid"}
-    assert send_request(s3_gateway.address, "POST", "/a/b?uploads", None, headers)[0] == 403
+    for headers in ({"Origin": "http://example.invalid"}, {"Host": "example.invalid"}):
+        assert send_request(s3_gateway.address, "POST", "/a/b?uploads", None, headers)[0] == 403
+
+
+def test_client_on_another_host_needs_https(start_remote_cluster):
+    cluster = start_remote_cluster()
+    create_certificate("ca")
+    create_certificate("server", "ca", REMOTE_HOST)
+    address = f"{REMOTE_HOST}:9000"
+    cluster.start_remote_daemon(
+        *("s3-gateway", f"--listen={address}", f"--address={cluster.address}"),
+        *("--token-file=admin", "--write-token-file=admin"),
+        *("--tls-certificate-file=server.crt", "--tls-key-file=server.key"),
+    )
+    keys, value = read_s3_keys("admin"), os.urandom(9 * MIB)
+    s3 = create_s3_client(address, keys, "https", verify="ca.crt")
+    s3.put_object(Bucket="remote", Key="a", Body=value, ChecksumAlgorithm="CRC32")
+    s3.upload_fileobj(io.BytesIO(value), "remote", "b")
+
+    assert read_object(s3, "remote", "a") == read_object(s3, "remote", "b") == value
+    deleted = {"Objects": [{"Key": key} for key in ["a", *map(str, range(999))]]}
+    assert len(s3.delete_objects(Bucket="remote", Delete=deleted)["Deleted"]) == 1000
+    assert list_names(s3, "remote") == ["b"]
+    with expect_s3_error("AccessDenied", "--allow-plain-text"):
+        read_object(create_s3_client(address, keys), "remote", "b")

@@ -1,6 +1,7 @@
 // GetObject, HeadObject and GetObjectTagging.
 
-#include "common/text.h"
+#include <absl/cleanup/cleanup.h>
+
 #include "gateway/budgeted_reads.h"
 #include "s3/http/conditions.h"
 #include "s3/object_metadata.h"
@@ -146,16 +147,20 @@ class ObjectSender {
 
   // An error ends the connection, before the body has its Content-Length.
   Status SendPieces() {
+    SocketStream& stream = call_.stream;
+    TimePoint slow_time;
+    stream.SetWaitCallback([&] {
+      if (stream.GetMovingBytes() > kMinPieceBytes && Clock::now() > slow_time &&
+          gateway_.budget.HasWaiters())
+        stream.CancelMove();
+    });
+    const absl::Cleanup remove_callback = [&] { stream.SetWaitCallback(nullptr); };
     for (;;) {
-      const ByteSpan bytes =
-          piece_.buffer.bytes.first(std::min(piece_.buffer.bytes.size(), GetRemainingBytes()));
-      const auto should_release = [&, slow_time = Clock::now() + kSlowPieceTime] {
-        return bytes.size() > kMinPieceBytes && Clock::now() > slow_time &&
-               gateway_.budget.HasWaiters();
-      };
-      ASSIGN_OR_RETURN(const size_t sent_bytes, call_.socket.SendBytes(bytes, should_release));
-      piece_.offset += sent_bytes;
-      if (GetRemainingBytes() == 0) return {};
+      Buffer buffer = std::exchange(piece_.buffer, {});
+      buffer.bytes = buffer.bytes.first(std::min(buffer.bytes.size(), GetRemainingBytes()));
+      slow_time = Clock::now() + kSlowPieceTime;
+      piece_.offset += stream.MoveBytes(std::move(buffer));
+      if (stream.HasOutputFailed() || GetRemainingBytes() == 0) return {};
       RETURN_IF_ERROR(ReadPiece());
     }
   }

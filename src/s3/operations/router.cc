@@ -110,8 +110,7 @@ Status MoveParametersToHeaders(HttpRequest& request) {
 }
 
 Result<Target> ParseTarget(S3Call& call, std::string_view domain) {
-  const std::string host =
-      ConvertToLowerCase(SplitPair(GetField(call.request.headers, "host"), ':').first);
+  const std::string host = GetHostName(call.request);
   std::string path = call.request.path.substr(1);
   if (host.ends_with(fmt::format(".{}", domain)))
     path = host.substr(0, host.size() - domain.size() - 1) + call.request.path;
@@ -156,6 +155,10 @@ Status AuthorizeObject(const S3Call& call) {
 }
 
 }  // namespace
+
+std::string GetHostName(const HttpRequest& request) {
+  return ConvertToLowerCase(SplitPair(GetField(request.headers, "host"), ':').first);
+}
 
 Status RunOperation(S3Call& call, std::string_view domain) {
   HttpRequest& request = call.request;

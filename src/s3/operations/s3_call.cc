@@ -15,7 +15,7 @@ constexpr uint64_t kDocumentWorkingFactor = 32;
 
 Result<S3Payload> ReceivePayload(S3Call& call, const Fields& headers, Buffer buffer) {
   if (ConvertToLowerCase(GetField(headers, "expect")) == "100-continue")
-    RETURN_IF_ERROR(call.socket.SendText(FormatResponseHead(100, {})));
+    call.stream.WriteBytes(FormatResponseHead(100, {}));
   ASSIGN_OR_RETURN(Fields checksum_headers,
                    ReadPayload(headers, std::bind_front(&HttpRequestReader::ReadBody, &call.reader),
                                call.verifier ? &*call.verifier : nullptr, buffer.bytes));
@@ -32,10 +32,18 @@ Result<S3Payload> ReceiveDocument(S3Call& call, const Fields& headers) {
   return ReceivePayload(call, headers, std::move(buffer));
 }
 
+// A client in another network namespace must acknowledge the first bytes of the response, which are
+// the same for every status.
+Status ConfirmClient(S3Call& call) {
+  if (call.gateway.local_sockets.IsPeerEstablished(call.stream.GetSocket()))
+    return call.stream.CheckInputIsOpen();
+  return call.stream.ProbePeer(kResponsePrefix.substr(0, kFastProbeSize), call.gateway.is_stopping);
+}
+
 Result<Version> RunWrites(S3Call& call, std::vector<Write> writes) {
   return RunConfirmedWrites(
-      call.gateway.client, std::move(writes), [&] { return call.socket.CheckInputIsOpen(); },
-      [&] { return call.socket.ConfirmPeer(call.gateway.local_sockets); });
+      call.gateway.client, std::move(writes), [&] { return call.stream.CheckInputIsOpen(); },
+      [&] { return ConfirmClient(call); });
 }
 
 }  // namespace
@@ -114,19 +122,21 @@ Status S3Call::SendHead(int status, Fields headers, uint64_t body_bytes) {
   headers["Connection"] = KeepsConnection() ? "keep-alive" : "close";
   headers["Date"] = FormatHttpDate(std::chrono::system_clock::now());
   headers["Server"] = "stripecache";
-  return socket.SendHead(FormatResponseHead(status, headers),
-                         body_bytes > 0 && request.method != "HEAD");
+  stream.WriteBytes(FormatResponseHead(status, headers));
+  return {};
 }
 
 Status S3Call::SendXml(XmlWriter& xml, int status, Fields headers) {
   const std::string document = xml.FinishDocument();
   headers["Content-Type"] = "application/xml";
   RETURN_IF_ERROR(SendHead(status, std::move(headers), document.size()));
-  return request.method == "HEAD" ? Status() : socket.SendText(document);
+  if (request.method != "HEAD") stream.WriteBytes(document);
+  return {};
 }
 
 bool S3Call::KeepsConnection() const {
-  return request.keeps_connection && reader.IsComplete() && !gateway.is_stopping;
+  return request.keeps_connection && reader.IsComplete() && !stream.HasOutputFailed() &&
+         !gateway.is_stopping;
 }
 
 Status ValidateBucketName(std::string_view name) {

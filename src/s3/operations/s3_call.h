@@ -8,7 +8,7 @@
 #include "client/datasets/datasets.h"
 #include "client/write/write_operation.h"
 #include "gateway/gateway_context.h"
-#include "s3/http/http_socket.h"
+#include "gateway/socket_stream.h"
 #include "s3/signature.h"
 #include "s3/xml.h"
 
@@ -25,7 +25,7 @@ struct S3Payload {
 struct S3Call {
   GatewayContext& gateway;
   BudgetAccount& memory;
-  HttpSocket& socket;
+  SocketStream& stream;
   HttpRequestReader& reader;
   HttpRequest request;
   Peer peer;
@@ -53,7 +53,8 @@ struct S3Call {
   Result<std::string> StoreFile(ByteSpan value, const SetOptions& options);
   Status DeleteFiles(std::span<const std::string> keys);
 
-  // The caller sends the `body_bytes` that follow, unless the request is HEAD.
+  // The caller sends the `body_bytes` that follow, unless the request is HEAD. Both may buffer
+  // their output.
   Status SendHead(int status, Fields headers, uint64_t body_bytes = 0);
   Status SendXml(XmlWriter& xml, int status = 200, Fields headers = {});
   bool KeepsConnection() const;
