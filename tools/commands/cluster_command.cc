@@ -37,7 +37,7 @@ Status StartCluster(const ClusterArguments& arguments) {
   if (description.gateway)
     text += fmt::format("# Redis gateway: {}\n", description.gateway->address);
   if (description.s3_gateway)
-    text += fmt::format("# S3 gateway: http://{}\n", description.s3_gateway->address);
+    text += fmt::format("export STRIPECACHE_S3_URL=http://{}\n", description.s3_gateway->address);
   return WriteStandardOutput(text +
                              fmt::format("export STRIPECACHE_ADDRESS={}\n", description.address));
 }
