@@ -72,7 +72,8 @@ class StoredObject:
 
 
 @contextlib.contextmanager
-def start_stripecache() -> Iterator[System]:
+def start_stripecache(host_cache_size: str) -> Iterator[System]:
+    os.environ["STRIPECACHE_HOST_CACHE_SIZE"] = host_cache_size
     with start_cluster(f"--nodes={SERVER_COUNT}", "--s3") as cluster:
         description = cluster.read_description()
         yield System([description["s3_address"]], description["nodes"][-1]["pid"])
@@ -188,7 +189,7 @@ def read_on_schedule(
 
 
 def measure_paused_p99(objects: list[StoredObject], pid: int, rate: float, count: int) -> float:
-    """The server is paused half of the time."""
+    """The server is paused half of the time. Each size has the same share of the bytes."""
     client_count = len(CLIENT_CORES)
     read = partial(read_on_schedule, objects, rate / client_count, -(-count // client_count))
     with multiprocessing.Pool(client_count) as pool:
@@ -211,15 +212,15 @@ def measure_system(system: System, options: argparse.Namespace) -> Iterator[tupl
     with multiprocessing.Pool(client_count) as pool:
         yield "all sizes, GB/s", sum(pool.map(read, range(client_count), chunksize=1)) / 1e9
     if system.paused_pid and options.paused_gets:
-        small_objects = objects[SIZES[0]] + objects[SIZES[1]]
         p99 = measure_paused_p99(
-            small_objects, system.paused_pid, options.rate, options.paused_gets
+            sum(objects.values(), []), system.paused_pid, options.rate, options.paused_gets
         )
-        yield "p99 of 1 and 4 MiB with a paused server, ms", 1e3 * p99
+        yield "p99 with a paused server, ms", 1e3 * p99
 
 
 SYSTEMS: dict[str, Callable[[], contextlib.AbstractContextManager[System]]] = {
-    "stripecache": start_stripecache,
+    "stripecache": partial(start_stripecache, "0"),
+    "host-cache": partial(start_stripecache, "2GB"),
     "minio": partial(start_minio, SERVER_COUNT),
     "minio-one-process": partial(start_minio, 1),
 }

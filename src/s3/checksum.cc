@@ -4,16 +4,14 @@
 #include <isa-l/crc.h>
 #include <openssl/evp.h>
 
-#include <boost/crc.hpp>
 #include <memory>
 
 #include "common/text.h"
+#include "s3/crc64_nvme.h"
 #include "s3/s3_error.h"
 
 namespace stripecache {
 namespace {
-
-using Crc64Nvme = boost::crc_optimal<64, 0xAD93D23594C93659, UINT64_MAX, UINT64_MAX, true, true>;
 
 uint8_t* GetData(ByteSpan bytes) {
   return reinterpret_cast<uint8_t*>(const_cast<std::byte*>(bytes.data()));
@@ -35,16 +33,11 @@ std::string EncodeBigEndian(Integer value) {
   return bytes;
 }
 
-Checksum CreateCrc32(uint32_t (*extend_crc)(uint32_t, ByteSpan)) {
-  const auto crc = std::make_shared<uint32_t>();
+template <typename Integer>
+Checksum CreateCrc(Integer (*extend_crc)(Integer, ByteSpan)) {
+  const auto crc = std::make_shared<Integer>();
   return {[=](ByteSpan bytes) { *crc = extend_crc(*crc, bytes); },
           [=] { return EncodeBigEndian(*crc); }};
-}
-
-Checksum CreateCrc64() {
-  const auto crc = std::make_shared<Crc64Nvme>();
-  return {[=](ByteSpan bytes) { crc->process_bytes(bytes.data(), bytes.size()); },
-          [=] { return EncodeBigEndian<uint64_t>(crc->checksum()); }};
 }
 
 Result<Checksum> CreateHash(const EVP_MD* type) {
@@ -64,9 +57,9 @@ Result<Checksum> CreateHash(const EVP_MD* type) {
 }  // namespace
 
 Result<Checksum> CreateChecksum(std::string_view algorithm) {
-  if (algorithm == "crc32") return CreateCrc32(ExtendCrc32);
-  if (algorithm == "crc32c") return CreateCrc32(ExtendCrc32c);
-  if (algorithm == "crc64nvme") return CreateCrc64();
+  if (algorithm == "crc32") return CreateCrc(ExtendCrc32);
+  if (algorithm == "crc32c") return CreateCrc(ExtendCrc32c);
+  if (algorithm == "crc64nvme") return CreateCrc(ExtendCrc64Nvme);
   if (algorithm == "md5") return CreateHash(EVP_md5());
   if (algorithm == "sha1") return CreateHash(EVP_sha1());
   if (algorithm == "sha256") return CreateHash(EVP_sha256());
