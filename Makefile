@@ -37,7 +37,7 @@ OLD_CONDA_PACKAGES = python=3.11 pytest numpy=1.26 pandas=2.2 pyarrow=16 polars=
 # The clients of the S3 gateway, and the server with which a test compares it.
 S3_CONDA_DIRECTORY ?= $(CURDIR)/build-tools/conda-s3
 S3_CONDA_PACKAGES = python=3.11 pytest pytest-xdist boto3 numpy pyarrow polars python-duckdb \
-	duckdb-extension-httpfs minio-server r-arrow rclone
+	duckdb-extension-httpfs minio-server r-arrow r-dplyr rclone
 
 # Release 0.3.1, from which `make test-upgrade` starts.
 RELEASED_COMMITS = be5ca7b
