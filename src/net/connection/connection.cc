@@ -10,8 +10,6 @@ namespace {
 
 // Bounds the time for which one connection's writes keep the loop from the others.
 constexpr uint64_t kMaxBytesPerFlush = kMiB;
-// A smaller write takes less time than passing it to another thread.
-constexpr uint64_t kMinParallelWriteBytes = 128 * kKiB;
 
 }  // namespace
 
@@ -33,8 +31,10 @@ Status Connection::SendMessage(uint64_t call_id, const OutgoingMessage& message)
 }
 
 void Connection::CancelCall(uint64_t call_id) {
-  if (is_writing_ && send_queue_.IsSendingPayload(call_id)) write_lock_.WaitForTransfer();
-  if (is_reading_ && parser_.GetRemainingData().id == call_id) read_lock_.WaitForTransfer();
+  if (transfer_ && call_id == (transfer_->IsWrite() ? send_queue_.GetCurrentCallId()
+                                                    : parser_.GetRemainingData().id)) {
+    ReclaimStream();
+  }
   bool is_unfinished = send_queue_.CancelPayload(call_id, /*must_release=*/true);
   if (IncomingPayload* payload = FindIncomingPayload(call_id)) {
     is_unfinished |= payload->remaining_bytes > 0;
@@ -78,45 +78,74 @@ bool Connection::AcquireSocket() {
 void Connection::HandleEvents(uint32_t events) {
   if (!AcquireSocket()) return;
   socket_->RecordEvent();
-  if (events != EPOLLOUT && !is_reading_) ReceiveInput(events);
-  if ((events & EPOLLOUT) != 0 && !is_writing_ && !HasFailed()) WriteQueuedBytes();
+  if (is_input_paused_ && (events & (EPOLLHUP | EPOLLERR)) != 0) {
+    Fail({StatusCode::kUnavailable, "reset by the peer"});
+  }
+  is_readable_ |= events != EPOLLOUT;
+  // Otherwise the event would repeat until the transfer ends.
+  if (transfer_) return WatchEvents(EPOLLONESHOT);
+  if (is_readable_) ReceiveInput();
+  if ((events & EPOLLOUT) != 0 && !HasFailed()) WriteQueuedBytes();
   ScheduleFlush();
 }
 
 void Connection::Flush() {
   const bool has_socket = AcquireSocket();
   is_flush_scheduled_ = false;
-  if (!has_socket || HasFailed() || is_writing_) return;
-  // HandleEvents may already have written for this iteration.
-  const bool has_written = send_queue_.GetSentBytes() > reported_sent_bytes_;
-  // Otherwise one thread would write all chunks of a stripe. EPOLLOUT passes each to a free one.
-  const bool awaits_event = context_.loop_mutex != nullptr && !context_.flush_queue.empty() &&
-                            send_queue_.GetSendablePayloadBytes() >= kMinParallelWriteBytes;
-  if (!has_written && !awaits_event) WriteQueuedBytes();
+  if (!has_socket || HasFailed() || transfer_) return;
+  if (is_readable_ || has_unhandled_read_) ReceiveInput();
+  if (!is_write_postponed_ && !HasFailed()) WriteQueuedBytes();
+  if (transfer_) return;
+  is_write_postponed_ = false;
   if (!deferred_requests_.empty() && !HasBackpressure()) {
     HandleDeferredRequests();
-    ParseInput({});
+    ParseInput();
     ReportPayloadProgress();
   }
-  const uint32_t events = (is_input_paused_ || is_reading_ ? 0 : uint32_t{EPOLLIN}) |
-                          (send_queue_.HasSendableBytes() ? uint32_t{EPOLLOUT} : 0) |
-                          (context_.has_io_threads ? uint32_t{EPOLLONESHOT} : 0);
-  if (!socket_->WatchEvents(events, this)) Fail(MakeSystemError("epoll_ctl"));
+  WatchEvents((is_input_paused_ ? 0 : uint32_t{EPOLLIN}) |
+              (send_queue_.HasSendableBytes() ? uint32_t{EPOLLOUT} : 0) |
+              (context_.has_io_threads ? uint32_t{EPOLLONESHOT} : 0));
   UpdateStatistics();
-  if (expected_reply_count_ == 0 && incoming_payloads_.empty() && !send_queue_.HasSendableBytes() &&
-      !is_reading_) {
+  if (expected_reply_count_ == 0 && incoming_payloads_.empty() && !send_queue_.HasSendableBytes()) {
     socket_->MarkIdle();
   }
 }
 
+void Connection::WatchEvents(uint32_t events) {
+  if (!socket_->WatchEvents(events, this)) Fail(MakeSystemError("epoll_ctl"));
+}
+
 void Connection::WriteQueuedBytes() {
-  if (!send_error_.IsOk() || !send_queue_.HasSendableBytes()) return;
-  if (context_.on_transfer) context_.on_transfer(send_queue_.GetSendablePayloadBytes());
-  is_writing_ = true;
-  // The handshake appends to the bytes that are being written.
-  send_error_ = send_queue_.WriteToStream(*stream_, kMaxBytesPerFlush,
-                                          IsEstablished() ? &write_lock_ : nullptr);
-  is_writing_ = false;
+  if (transfer_ || !send_error_.IsOk() || !send_queue_.HasSendableBytes()) return;
+  if (ShouldQueueTransfer()) {
+    return QueueTransfer(send_queue_.PrepareWrite(*stream_), send_queue_.GetSendablePayloadBytes());
+  }
+  send_error_ = send_queue_.WriteToStream(*stream_, kMaxBytesPerFlush);
+  is_write_postponed_ = true;
+}
+
+void Connection::QueueTransfer(StreamTransfer::Operation operation, uint64_t payload_bytes) {
+  transfer_ =
+      std::make_shared<StreamTransfer>(*this, *stream_, std::move(operation), payload_bytes);
+  context_.queue_transfer(transfer_);
+}
+
+void Connection::ReclaimStream() {
+  const std::shared_ptr<StreamTransfer> transfer = std::move(transfer_);
+  if (transfer == nullptr) return;
+  ScheduleFlush();
+  StreamTransfer::Operation& operation = transfer->Reclaim();
+  if (auto* read = std::get_if<StreamRead>(&operation)) return RecordRead(*read);
+  send_error_ = send_queue_.FinishWrite(std::get<StreamWrite>(operation));
+}
+
+void Connection::FinishTransfer() {
+  const std::shared_ptr<StreamTransfer> transfer = transfer_;
+  ReclaimStream();
+  // After a data frame, the event for the next one also reports the replies.
+  if (const auto* write = std::get_if<StreamWrite>(&transfer->Reclaim()))
+    is_write_postponed_ = !write->IsComplete() || !write->data.empty();
+  if (has_unhandled_read_) ReceiveInput();
 }
 
 void Connection::UpdateStatistics() {
@@ -138,8 +167,8 @@ bool Connection::StallDetector::IsStalled(bool is_waiting, uint64_t byte_count) 
 void Connection::CheckProgress() {
   if (HasFailed()) return;
   // A link that has become slow must not look stalled.
-  if (receive_threshold_bytes_ > 1 && !is_reading_ && AcquireSocket()) {
-    SetReceiveThreshold(socket_->Get(), receive_threshold_bytes_ = 1);
+  if (receive_threshold_bytes_ > 1) {
+    is_readable_ = true;
     ScheduleFlush();
   }
   const bool is_sending = send_queue_.HasSendableBytes();
@@ -202,15 +231,16 @@ Status Connection::GetFailure() const {
 }
 
 void Connection::Close(bool should_run_callbacks) {
+  ReclaimStream();
   if (socket_->Acquire()) {
     if (HasFailed() && !IsOutgoing()) {
       const ErrorFrameBody error{failure_.GetCode(), failure_.GetMessage()};
       const uint8_t flags = handshake_ && handshake_->IsTlsRequired() ? kTlsRequiredFlag : 0;
       send_queue_.EnqueueFrame(EncodeFrame(FrameKind::kError, 0, Serialize(error), flags));
-      std::ignore = send_queue_.WriteToStream(*stream_, kMaxBytesPerFlush, nullptr);
+      std::ignore = send_queue_.WriteToStream(*stream_, kMaxBytesPerFlush);
     } else if (!HasFailed() && is_acknowledgement_due_) {
       send_queue_.EnqueueFrame(EncodeFrame(FrameKind::kAcknowledge, received_bytes_));
-      std::ignore = send_queue_.WriteToStream(*stream_, kMaxBytesPerFlush, nullptr);
+      std::ignore = send_queue_.WriteToStream(*stream_, kMaxBytesPerFlush);
     }
     // Otherwise the kernel would keep the send buffer, and its pages, for a peer that does not
     // read.

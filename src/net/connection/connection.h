@@ -13,7 +13,9 @@
 #include "net/auth/handshake.h"
 #include "net/connection/frame.h"
 #include "net/connection/polled_socket.h"
+#include "net/connection/receive_rate.h"
 #include "net/connection/send_queue.h"
+#include "net/connection/stream_transfer.h"
 #include "net/environment.h"
 
 namespace stripecache {
@@ -24,10 +26,10 @@ class Connection;
 struct ConnectionContext {
   Environment* environment = nullptr;
   int epoll = -1;
-  LoopMutex* loop_mutex = nullptr;  // Null if only one thread ever runs the loop.
-  bool has_io_threads = false;      // Whether several may be running it now.
-  // Optional. Runs before a thread moves bytes of a payload, of which `remaining_bytes` are left.
-  std::function<void(uint64_t remaining_bytes)> on_transfer;
+  // If set, established connections queue their reads and writes here instead of running them. The
+  // loop later calls FinishTransfer or ReclaimStream for each that still has its connection.
+  std::function<void(std::shared_ptr<StreamTransfer>)> queue_transfer;
+  bool has_io_threads = false;  // Whether several threads may be waiting for events.
   Credentials credentials;
   std::shared_ptr<ConnectionLimit> connection_limit;
   // Receives requests from incoming connections, and replies from outgoing ones.
@@ -36,6 +38,7 @@ struct ConnectionContext {
   std::deque<std::shared_ptr<Connection>> flush_queue;
   bool is_iteration_ended = false;  // See EventLoop::EndIteration.
   bool has_accepted_tls = false;
+  ReceiveRate receive_rate;
   uint64_t sent_bytes = 0;
   uint64_t buffered_bytes = 0;
 };
@@ -43,10 +46,12 @@ struct ConnectionContext {
 // A connection fails after this many consecutive calls of CheckProgress find it stalled.
 inline constexpr int kMaxStalledCheckCount = 10;
 
-// Callbacks run only in HandleEvents, Flush and Close. The first two release the loop's mutex for
-// their system calls, so one thread can read while another writes or runs callbacks. A failure
-// takes effect when the loop closes the connection, so callbacks may call any other method. A
-// closed connection ignores SendMessage and CancelCall, and may outlive its context.
+// The stream has one owner at a time: the loop, or the connection's one StreamTransfer. All other
+// state belongs to the loop.
+//
+// Callbacks run only in HandleEvents, FinishTransfer, Flush and Close. A failure takes effect when
+// the loop closes the connection, so callbacks may call any other method. A closed connection
+// ignores SendMessage and CancelCall, and may outlive its context.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   // `server_address` is absent for an incoming connection. Call ScheduleFlush to start.
@@ -65,6 +70,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Moves a bounded number of bytes for the epoll `events`.
   void HandleEvents(uint32_t events);
+  // Ends the queued transfer, if there is one. Waits if a thread is running it, and otherwise
+  // leaves its bytes for a later one.
+  void ReclaimStream();
+  // Like ReclaimStream, and then handles the input.
+  void FinishTransfer();
   void ScheduleFlush();
   void Flush();
   // Call at a fixed interval.
@@ -74,11 +84,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Fail(Status status);
   // Returns whether it failed the connection for HasUnacknowledgedPackets. Requires AcquireSocket.
   bool FailIfUnacknowledged();
-  // Releases the socket, the queues and the sinks. Requires that IsTransferring is false.
+  // Releases the socket, the queues and the sinks.
   void Close(bool should_run_callbacks);
 
-  // Returns whether another thread is using the socket. That thread will flush the connection.
-  bool IsTransferring() const { return is_reading_ || is_writing_; }
   bool HasFailed() const { return !failure_.IsOk(); }
   // Returns the failure as a caller sees it: kUnavailable, kUnauthenticated or kNotMember.
   Status GetFailure() const;
@@ -112,7 +120,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool IsOutgoing() const { return server_address_.has_value(); }
   bool IsReceiving() const;
   bool HasBackpressure() const { return !IsOutgoing() && send_queue_.HasBackpressure(); }
+  bool ShouldQueueTransfer() const { return context_.queue_transfer && IsEstablished(); }
+  void QueueTransfer(StreamTransfer::Operation operation, uint64_t payload_bytes);
   void WriteQueuedBytes();
+  void WatchEvents(uint32_t events);
   void UpdateStatistics();
   void SendAcknowledgement();
   void SendCancel(uint64_t call_id);
@@ -123,15 +134,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool NegotiateTransport();
   void Reconnect(Transport transport);
 
-  // The receive path, in connection_receive.cc. Each Read method returns true if the socket may
-  // have more bytes.
-  void ReceiveInput(uint32_t events);
-  bool ReadFrames();
-  bool ReadDataFrame();
-  Status ParseNextHeader(std::string_view bytes);
-  // Returns the count of bytes read, and sets receive_error_ if the input has ended.
-  size_t CheckReadResult(const Result<size_t>& result);
-  void ParseInput(std::string_view new_bytes);
+  // The receive path, in connection_receive.cc.
+  void ReceiveInput();
+  void StartRead();
+  // Runs no callback.
+  void RecordRead(StreamRead& read);
+  Status ConvertReadError(Status error) const;
+  void UpdateReceiveThreshold();
+  void ParseInput();
   size_t GetMaxMessageBodyBytes() const;
   Status HandleFrame(const Frame& frame);
   Status HandleHandshakeFrame(const Frame& frame);
@@ -147,7 +157,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const std::optional<Address> server_address_;
   std::optional<PolledSocket> socket_;  // Absent after Close.
   std::unique_ptr<ByteStream> stream_;
-  std::unique_ptr<Handshake> handshake_;  // Null once it is complete.
+  std::shared_ptr<StreamTransfer> transfer_;  // Null while the loop owns the stream.
+  std::unique_ptr<Handshake> handshake_;      // Null once it is complete.
   Peer peer_{.role = Role::kRead};
   Release peer_release_;
   Status failure_;
@@ -177,10 +188,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   StallDetector receive_stall_;
   uint64_t buffered_bytes_ = 0;
   int expected_reply_count_ = 0;
-  TransferLock read_lock_{context_.loop_mutex};
-  TransferLock write_lock_{context_.loop_mutex};
-  bool is_reading_ = false;
-  bool is_writing_ = false;
+  bool is_readable_ = false;  // The socket may have input that no event will report.
+  bool has_unhandled_read_ = false;
+  bool is_write_postponed_ = false;  // Flush waits for EPOLLOUT instead of writing.
   bool is_flush_scheduled_ = false;
   bool is_input_paused_ = false;
   bool is_acknowledgement_due_ = false;

@@ -1,8 +1,5 @@
 // The receive path of a Connection.
-#include <sys/epoll.h>
-
 #include <algorithm>
-#include <array>
 #include <cstring>
 
 #include "common/text.h"
@@ -14,51 +11,12 @@ namespace {
 
 // Bounds the time for which one connection's reads keep the loop from the others.
 constexpr uint64_t kMaxBytesPerReceive = 512 * kKiB;
-// The sink verifies each read while it is still in the core's cache.
-constexpr size_t kMaxBytesPerRead = 512 * kKiB;
-constexpr size_t kMaxThresholdBytes = kMiB;
 // A smaller payload is sent whole before a cancellation could arrive.
 constexpr uint64_t kMinCancelledBytes = 64 * kKiB;
 // Holds a request from each of the calls that a client runs at once.
 constexpr size_t kMaxDeferredBytes = 256 * kKiB;
-constexpr size_t kFrameBufferBytes = 32 * kKiB;
 constexpr Duration kArrivalCheckInterval = 250us;
 constexpr size_t kShortReadBytes = 2 * kKiB;
-
-// Reads the rest of a data frame into its sink, as far as it has arrived.
-struct DataFrameRead {
-  void ReadBytes(ByteStream& stream, PayloadSink& sink, size_t frame_bytes) {
-    while (data_size < frame_bytes) {
-      const MutableByteSpan buffer = sink.GetBuffer();
-      if (buffer.empty()) {
-        status = {StatusCode::kCorrupt, "the payload is larger than its buffer"};
-        return;
-      }
-      // The read that ends a frame also gets the next header, so a payload is never copied twice.
-      const size_t expected_size =
-          std::min({buffer.size(), frame_bytes - data_size, kMaxBytesPerRead});
-      std::array vectors = {
-          iovec{buffer.data(), expected_size},
-          iovec{next_header.data(),
-                data_size + expected_size == frame_bytes ? next_header.size() : 0}};
-      const size_t size = GetSize(stream.ReadBytes(vectors));
-      next_header_size = size - std::min(size, expected_size);
-      if (size > 0) sink.CommitBytes(size - next_header_size);
-      data_size += size - next_header_size;
-      if (size < expected_size) return;
-    }
-  }
-
-  size_t GetSize(const Result<size_t>& result) {
-    status = result.GetStatus();
-    return result.IsOk() ? *result : 0;
-  }
-
-  size_t data_size = 0;
-  std::array<char, sizeof(FrameHeader)> next_header{};
-  size_t next_header_size = 0;
-  Status status;
-};
 
 }  // namespace
 
@@ -67,31 +25,88 @@ bool Connection::IsReceiving() const {
          !incoming_payloads_.empty();
 }
 
-void Connection::ReceiveInput(uint32_t events) {
-  if (is_input_paused_ && (events & (EPOLLHUP | EPOLLERR)) != 0) {
-    Fail({StatusCode::kUnavailable, "reset by the peer"});
+// Continues in FinishTransfer if it queues a read.
+void Connection::ReceiveInput() {
+  if (is_readable_ && !IsEstablished()) is_readable_ = NegotiateTransport();
+  while (true) {
+    if (std::exchange(has_unhandled_read_, false)) ParseInput();
+    if (!is_readable_ || HasFailed() || is_input_paused_ || context_.is_iteration_ended ||
+        received_bytes_ - reported_received_bytes_ >= kMaxBytesPerReceive) {
+      break;
+    }
+    StartRead();
+    if (transfer_) return;
   }
-  if (!IsEstablished() && !NegotiateTransport()) return;
-  is_reading_ = true;
-  while (!HasFailed() && !is_input_paused_ && !context_.is_iteration_ended &&
-         received_bytes_ - reported_received_bytes_ < kMaxBytesPerReceive) {
-    if (!(parser_.GetRemainingData().body_size > 0 ? ReadDataFrame() : ReadFrames())) break;
-  }
-  is_reading_ = false;
-  if (!receive_error_.IsOk()) Fail(receive_error_);
-  if (!unparsed_input_.empty()) ParseInput({});
+  is_readable_ = false;
+  if (!receive_error_.IsOk()) Fail(ConvertReadError(receive_error_));
   context_.environment->AddToCounter("net.received_bytes",
                                      received_bytes_ - reported_received_bytes_);
   reported_received_bytes_ = received_bytes_;
+  UpdateReceiveThreshold();
   ReportPayloadProgress();
+}
+
+void Connection::StartRead() {
+  const FrameHeader& frame = parser_.GetRemainingData();
+  StreamRead read{.frame_bytes = frame.body_size};
+  uint64_t payload_bytes = 0;
+  if (frame.body_size == 0) {
+    // The loop copies the payload bytes that this read brings.
+    if (context_.has_io_threads && unparsed_input_.size() < kShortReadBytes)
+      read.max_input_bytes = kShortReadBytes;
+  } else if (const IncomingPayload* payload = FindIncomingPayload(frame.id)) {
+    read.sink = payload->receiver.sink.get();
+    read.guard = payload->receiver.guard;
+    payload_bytes = payload->remaining_bytes;
+  }
+  if (ShouldQueueTransfer()) return QueueTransfer(std::move(read), payload_bytes);
+  read.MoveBytes(*stream_);
+  RecordRead(read);
+}
+
+void Connection::RecordRead(StreamRead& read) {
+  if (const size_t size = read.data_bytes + read.input.size(); size > 0) {
+    received_bytes_ += size;
+    last_receive_time_ = std::chrono::steady_clock::now();
+    context_.receive_rate.RecordBytes(last_receive_time_, size);
+  }
+  if (read.data_bytes > 0) {
+    const FrameHeader& frame = parser_.GetRemainingData();
+    is_acknowledgement_due_ |= (frame.flags & kZeroCopyFlag) != 0;
+    if (!read.is_discarded) FindIncomingPayload(frame.id)->CountBytes(read.data_bytes);
+    parser_.SkipDataBytes(read.data_bytes);
+  }
+  if (unparsed_input_.empty()) {
+    unparsed_input_ = std::move(read.input);
+  } else {
+    unparsed_input_.append(read.input);
+  }
+  if (!read.status.IsOk()) receive_error_ = read.status;
+  is_readable_ = read.may_have_more;
+  has_unhandled_read_ = true;
+}
+
+Status Connection::ConvertReadError(Status error) const {
+  if (!send_error_.IsOk()) return send_error_;
+  if (error.GetCode() != StatusCode::kUnavailable || !IsReceiving()) return error;
+  return MakeError(StatusCode::kCorrupt, "truncated frame or payload: the input ends at offset {}",
+                   received_bytes_);
+}
+
+void Connection::UpdateReceiveThreshold() {
+  const size_t frame_bytes = parser_.GetRemainingData().body_size;
+  const int size_bytes = context_.receive_rate.ChooseThreshold(
+      frame_bytes - std::min(frame_bytes, stream_->GetUndecodedBytes()));
+  if (std::exchange(receive_threshold_bytes_, size_bytes) != size_bytes)
+    SetReceiveThreshold(socket_->Get(), size_bytes);
 }
 
 // Bytes below the receive threshold cause no event, but show that the peer is sending.
 TimePoint Connection::GetLastReceiveTime() {
+  if (transfer_ && !transfer_->IsWrite()) return std::chrono::steady_clock::now();
   if (receive_threshold_bytes_ == 1 || !socket_ || incoming_payloads_.empty())
     return last_receive_time_;
   const TimePoint now = std::chrono::steady_clock::now();
-  if (is_reading_) return now;
   if (now - std::max(last_receive_time_, arrival_check_time_) >= kArrivalCheckInterval) {
     arrival_check_time_ = now;
     const uint64_t previous_bytes = std::max(arrived_bytes_, received_bytes_);
@@ -101,98 +116,14 @@ TimePoint Connection::GetLastReceiveTime() {
   return last_receive_time_;
 }
 
-size_t Connection::CheckReadResult(const Result<size_t>& result) {
-  if (result.IsOk()) {
-    received_bytes_ += *result;
-    if (*result > 0) last_receive_time_ = std::chrono::steady_clock::now();
-    return *result;
-  }
-  if (!send_error_.IsOk()) {
-    receive_error_ = send_error_;
-  } else if (result.GetCode() == StatusCode::kUnavailable && IsReceiving()) {
-    receive_error_ =
-        MakeError(StatusCode::kCorrupt, "truncated frame or payload: the input ends at offset {}",
-                  received_bytes_);
-  } else {
-    receive_error_ = result.GetStatus();
-  }
-  return 0;
-}
-
-bool Connection::ReadFrames() {
-  std::array<char, kFrameBufferBytes> buffer;
-  // The payload bytes that this read brings are copied with the loop's mutex.
-  iovec vector{buffer.data(), context_.has_io_threads && unparsed_input_.size() < kShortReadBytes
-                                  ? kShortReadBytes
-                                  : buffer.size()};
-  Result<size_t> result = 0;
-  {
-    const TransferLock::Section section(&read_lock_);
-    result = stream_->ReadBytes({&vector, 1});
-  }
-  const size_t size = CheckReadResult(result);
-  ParseInput({buffer.data(), size});
-  return size == vector.iov_len;
-}
-
-bool Connection::ReadDataFrame() {
-  const FrameHeader frame = parser_.GetRemainingData();
-  is_acknowledgement_due_ |= (frame.flags & kZeroCopyFlag) != 0;
-  IncomingPayload* payload = FindIncomingPayload(frame.id);
-  const std::shared_ptr<PayloadSink> sink = payload != nullptr ? payload->receiver.sink : nullptr;
-  if (sink && context_.on_transfer) context_.on_transfer(payload->remaining_bytes);
-  BufferGuard* const guard = sink ? payload->receiver.guard : nullptr;
-  DataFrameRead read;
-  // On a fast link, a wakeup for each burst of packets costs more than the copy of its bytes.
-  const size_t max_threshold_bytes = context_.has_io_threads ? kMaxThresholdBytes : 1;
-  const int previous_threshold_bytes = receive_threshold_bytes_;
-  int threshold_bytes = 1;
-  {
-    const TransferLock::Section section(&read_lock_);
-    if (const BufferAccess access(guard); sink && access.IsAllowed()) {
-      read.ReadBytes(*stream_, *sink, frame.body_size);
-    } else {
-      read.data_size = read.GetSize(stream_->DiscardBytes(frame.body_size));
-    }
-    const size_t arrived_bytes = read.data_size + stream_->GetUndecodedBytes();
-    const size_t missing_bytes = frame.body_size - std::min<size_t>(frame.body_size, arrived_bytes);
-    threshold_bytes = static_cast<int>(std::clamp<size_t>(missing_bytes, 1, max_threshold_bytes));
-    if (threshold_bytes != previous_threshold_bytes)
-      SetReceiveThreshold(socket_->Get(), threshold_bytes);
-  }
-  receive_threshold_bytes_ = threshold_bytes;
-  CheckReadResult(read.data_size + read.next_header_size);
-  parser_.SkipDataBytes(read.data_size);
-  // A callback on another thread may have cancelled the call, which also ends its guard.
-  payload = FindIncomingPayload(frame.id);
-  if (payload != nullptr && (guard == nullptr || !guard->IsRevoked()))
-    payload->CountBytes(read.data_size);
-  if (!read.status.IsOk()) CheckReadResult(read.status);
-  if (read.next_header_size > 0)
-    receive_error_ = ParseNextHeader({read.next_header.data(), read.next_header_size});
-  return receive_error_.IsOk() && (sink ? read.next_header_size == read.next_header.size()
-                                        : read.data_size == frame.body_size);
-}
-
-Status Connection::ParseNextHeader(std::string_view bytes) {
-  if (bytes.size() < sizeof(FrameHeader) ||
-      static_cast<FrameKind>(bytes.front()) != FrameKind::kData) {
-    unparsed_input_ = bytes;
-    return {};
-  }
-  ASSIGN_OR_RETURN(const std::optional<Frame> frame, parser_.ParseFrame(bytes, 0));
-  return HandleDataFrame(*frame);
-}
-
 void Connection::IncomingPayload::CountBytes(size_t size) {
   if (size == 0) return;
   remaining_bytes -= size;
   has_unreported_bytes = true;
 }
 
-void Connection::ParseInput(std::string_view new_bytes) {
-  const bool is_buffered = !unparsed_input_.empty();
-  std::string_view input = is_buffered ? unparsed_input_.append(new_bytes) : new_bytes;
+void Connection::ParseInput() {
+  std::string_view input = unparsed_input_;
   while (!input.empty() && !HasFailed() && deferred_requests_.size() < kMaxDeferredBytes) {
     const Result<std::optional<Frame>> frame = parser_.ParseFrame(input, GetMaxMessageBodyBytes());
     if (frame.IsOk() && !frame->has_value()) break;
@@ -201,9 +132,7 @@ void Connection::ParseInput(std::string_view new_bytes) {
   }
   is_input_paused_ = deferred_requests_.size() >= kMaxDeferredBytes;
   if (is_input_paused_) context_.environment->CountEvent("net.input_paused");
-  if (!is_buffered || input.size() < unparsed_input_.size()) {
-    std::string(input).swap(unparsed_input_);
-  }
+  if (input.size() < unparsed_input_.size()) std::string(input).swap(unparsed_input_);
 }
 
 size_t Connection::GetMaxMessageBodyBytes() const {

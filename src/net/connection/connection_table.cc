@@ -96,7 +96,7 @@ void ConnectionTable::FlushConnections() {
     const std::shared_ptr<Connection> connection = std::move(context_.flush_queue.front());
     context_.flush_queue.pop_front();
     connection->Flush();
-    if (connection->HasFailed() && !connection->IsTransferring()) RemoveConnection(connection);
+    if (connection->HasFailed()) RemoveConnection(connection);
     if (context_.flush_queue.empty() && context_.buffered_bytes > max_buffered_bytes_)
       EnforceMemoryLimit();
   }
@@ -148,7 +148,7 @@ void ConnectionTable::CloseStalledOutgoingConnections() {
   for (const auto& connection : std::vector(connections_.begin(), connections_.end())) {
     if (!connection->GetServerAddress()) continue;
     connection->CheckProgress();
-    if (!connection->HasFailed() || connection->IsTransferring()) continue;
+    if (!connection->HasFailed()) continue;
     RemoveConnection(connection);
     std::erase(context_.flush_queue, connection);
   }

@@ -255,7 +255,7 @@ TEST_F(ConnectionTest, LastWriteOfAFlushPromisesNoFurtherBytes) {
   for (const uint64_t id : {1, 2}) {
     ASSERT_THAT(queue.EnqueueMessage(id, {1, "", MakePayload(std::string(kMiB, 'x'))}), IsOk());
   }
-  ASSERT_THAT(queue.WriteToStream(stream, kMiB, nullptr), IsOk());
+  ASSERT_THAT(queue.WriteToStream(stream, kMiB), IsOk());
   EXPECT_FALSE(stream.has_more);
 }
 
@@ -292,7 +292,7 @@ TEST_F(ConnectionTest, RequestWithABitErrorIsNeverHandled) {
   } stream;
   SendQueue queue;
   ASSERT_THAT(queue.EnqueueMessage(3, {1, "record"}), IsOk());
-  ASSERT_THAT(queue.WriteToStream(stream, kMiB, nullptr), IsOk());
+  ASSERT_THAT(queue.WriteToStream(stream, kMiB), IsOk());
   handler = [](const IncomingMessage& request, const auto&) {
     EXPECT_EQ(std::tuple(request.type, request.body, request.payload_size),
               std::tuple(1, "record", 0U));

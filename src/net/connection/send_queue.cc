@@ -1,10 +1,7 @@
 #include "net/connection/send_queue.h"
 
 #include <algorithm>
-#include <array>
-#include <climits>
 
-#include "net/connection/frame.h"
 #include "net/connection/zero_copy.h"
 
 namespace stripecache {
@@ -20,19 +17,6 @@ constexpr size_t kMaxZeroCopyReferenceCount = 256;
 constexpr size_t kMaxQueuedFrameBytes = 2 * kMaxMessageBodyBytes;
 constexpr size_t kBackpressureFrameBytes = 64 * kKiB;
 constexpr size_t kBackpressurePayloadCount = 64;
-
-using IoVectors = absl::InlinedVector<iovec, 8>;
-
-void AppendIoVector(IoVectors& vectors, ByteSpan bytes) {
-  if (bytes.empty() || vectors.size() == IOV_MAX) return;
-  vectors.push_back({const_cast<std::byte*>(bytes.data()), bytes.size()});
-}
-
-size_t GetIoVectorBytes(const IoVectors& vectors) {
-  size_t size = 0;
-  for (const iovec& vector : vectors) size += vector.iov_len;
-  return size;
-}
 
 }  // namespace
 
@@ -63,12 +47,12 @@ Status SendQueue::EnqueueMessage(uint64_t call_id, const OutgoingMessage& messag
 bool SendQueue::CancelPayload(uint64_t call_id, bool must_release) {
   const auto payload = std::ranges::find(payloads_, call_id, &OutgoingPayload::call_id);
   if (payload == payloads_.end()) return false;
-  if (IsSendingPayload(call_id)) {
+  if (call_id == GetCurrentCallId()) {
     payload->end_offset = payload->offset + remaining_data_bytes_;
     if (!must_release) return true;
     const auto copy = std::make_shared<std::string>();
     for (const BufferAccess access(payload->payload.guard);
-         const ByteSpan segment : GetFrameSegments(access)) {
+         const ByteSpan segment : GetReadableSegments(GetFrameSegments(), access)) {
       copy->append(AsText(segment));
     }
     payload->offset = 0;
@@ -82,17 +66,33 @@ bool SendQueue::CancelPayload(uint64_t call_id, bool must_release) {
   return true;
 }
 
-Status SendQueue::WriteToStream(ByteStream& stream, uint64_t max_bytes, TransferLock* lock) {
-  const uint64_t start_offset = sent_bytes_;
-  while (HasSendableBytes() && sent_bytes_ - start_offset < max_bytes) {
-    if (remaining_data_bytes_ == 0 && batch_offset_ == 0 && !is_suspended_) StartBatch(stream);
-    ASSIGN_OR_RETURN(const bool has_space,
-                     SendBatch(stream, start_offset + max_bytes - sent_bytes_, lock));
-    if (!has_space) break;
+Status SendQueue::WriteToStream(ByteStream& stream, uint64_t max_bytes) {
+  const uint64_t end_offset = sent_bytes_ + max_bytes;
+  while (HasSendableBytes() && sent_bytes_ < end_offset) {
+    StreamWrite write = PrepareWrite(stream);
+    // TCP holds back a short segment for 200 ms if the promised bytes never come. The next payload
+    // can be cancelled between two calls of WriteToStream, so it counts only within this one.
+    write.has_more |= !write.data.empty() && payloads_.size() > 1 &&
+                      sent_bytes_ + write.frames.size() + remaining_data_bytes_ < end_offset;
+    write.MoveBytes(stream);
+    RETURN_IF_ERROR(FinishWrite(write));
+    if (!write.IsComplete()) break;
   }
+  return {};
+}
+
+StreamWrite SendQueue::PrepareWrite(const ByteStream& stream) {
+  if (remaining_data_bytes_ == 0 && batch_offset_ == 0 && !is_suspended_) StartBatch(stream);
+  const ByteSpan frames = AsBytes(batch_).subspan(batch_offset_);
+  if (remaining_data_bytes_ == 0) return {.frames = frames, .has_more = !has_urgent_bytes_};
+  return {frames, GetFrameSegments(), payloads_.back().payload.guard, is_frame_zero_copy_};
+}
+
+Status SendQueue::FinishWrite(const StreamWrite& write) {
+  ConsumeSentBytes(write.written_bytes);
   if (payloads_.empty()) pipe_retention_ = nullptr;
   if (payloads_.empty() && GetQueuedFrameBytes() == 0) has_urgent_bytes_ = false;
-  return {};
+  return write.status;
 }
 
 bool SendQueue::HasSendableBytes() const {
@@ -152,10 +152,10 @@ bool SendQueue::AddZeroCopyReference() {
 }
 
 Status SendQueue::HandleAcknowledgement(uint64_t consumed_bytes) {
-  if (consumed_bytes > sent_bytes_ + writing_bytes_) {
+  if (consumed_bytes > sent_bytes_) {
     return MakeError(StatusCode::kCorrupt,
                      "malformed frame: {} bytes are acknowledged, but only {} were sent",
-                     consumed_bytes, sent_bytes_ + writing_bytes_);
+                     consumed_bytes, sent_bytes_);
   }
   std::erase_if(zero_copy_references_, [&](const ZeroCopyReference& reference) {
     const bool is_consumed = reference.end_offset <= consumed_bytes;
@@ -165,42 +165,9 @@ Status SendQueue::HandleAcknowledgement(uint64_t consumed_bytes) {
   return {};
 }
 
-Segments SendQueue::GetFrameSegments(const BufferAccess& access) const {
-  static constinit std::array<std::byte, kDataFrameBytes> zeros{};
-  if (remaining_data_bytes_ == 0) return {};
-  if (!access.IsAllowed()) return {ByteSpan(zeros).first(remaining_data_bytes_)};
+Segments SendQueue::GetFrameSegments() const {
   const OutgoingPayload& current = payloads_.back();
   return SliceSegments(current.payload.segments, current.offset, remaining_data_bytes_);
-}
-
-Result<bool> SendQueue::SendBatch(ByteStream& stream, uint64_t max_bytes, TransferLock* lock) {
-  const bool is_zero_copy = is_frame_zero_copy_ && remaining_data_bytes_ > 0;
-  // batch_ is freed after the call, so it is always copied.
-  const bool is_batch_only = is_zero_copy && !batch_.empty();
-  IoVectors vectors;
-  AppendIoVector(vectors, AsBytes(batch_).subspan(batch_offset_));
-  std::optional<BufferAccess> access;
-  if (!is_batch_only && remaining_data_bytes_ > 0) {
-    access.emplace(payloads_.back().payload.guard);
-    for (const ByteSpan segment : GetFrameSegments(*access)) AppendIoVector(vectors, segment);
-  }
-  // TCP holds back a short segment for 200 ms if the promised bytes never come. The next payload
-  // can be cancelled between two calls of WriteToStream, so it counts only within this one.
-  const size_t requested_size = GetIoVectorBytes(vectors);
-  const bool has_more =
-      is_batch_only || !has_urgent_bytes_ ||
-      (remaining_data_bytes_ > 0 && payloads_.size() > 1 && requested_size < max_bytes);
-  Result<size_t> size = 0;
-  writing_bytes_ = requested_size;
-  {
-    const TransferLock::Section section(lock);
-    size = stream.WriteBytes(vectors, {has_more, is_zero_copy && !is_batch_only});
-    access.reset();  // A callback may hold the loop's mutex while it revokes the access.
-  }
-  writing_bytes_ = 0;
-  RETURN_IF_ERROR(size.GetStatus());
-  ConsumeSentBytes(*size);
-  return *size == requested_size;
 }
 
 void SendQueue::ConsumeSentBytes(size_t size) {

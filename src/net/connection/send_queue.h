@@ -8,7 +8,8 @@
 #include <vector>
 
 #include "net/connection/byte_stream.h"
-#include "net/connection/loop_mutex.h"
+#include "net/connection/frame.h"
+#include "net/connection/stream_transfer.h"
 #include "net/environment.h"
 
 namespace stripecache {
@@ -32,22 +33,24 @@ class SendQueue {
   void SetSuspended(bool is_suspended) { is_suspended_ = is_suspended; }
 
   // Ends the payload of `call_id` after its current frame. With `must_release`, the rest of that
-  // frame is copied, so that the payload is not read again, which requires WaitForTransfer. Returns
-  // false if it was already sent.
+  // frame is copied, so that the payload is not read again. Returns false if it was already sent.
   bool CancelPayload(uint64_t call_id, bool must_release);
 
-  // Writes until the queue is empty, the socket is full, or at least `max_bytes` are written. Each
-  // system call is a Section of `lock`, during which others may enqueue messages and cancel
-  // payloads.
-  Status WriteToStream(ByteStream& stream, uint64_t max_bytes, TransferLock* lock);
+  // Writes until the queue is empty, the socket is full, or at least `max_bytes` are written.
+  Status WriteToStream(ByteStream& stream, uint64_t max_bytes);
+  // One step of WriteToStream, in two halves. Between them, handshake frames must not be enqueued,
+  // nor the payload of GetCurrentCallId be cancelled. Requires HasSendableBytes.
+  StreamWrite PrepareWrite(const ByteStream& stream);
+  Status FinishWrite(const StreamWrite& write);
 
   // Drops the zero-copy references to the first `consumed_bytes` of the stream. References that are
   // never acknowledged are never dropped, because the kernel may keep the pages after close().
   Status HandleAcknowledgement(uint64_t consumed_bytes);
   bool HasZeroCopyReferences() const { return !zero_copy_references_.empty(); }
 
-  bool IsSendingPayload(uint64_t call_id) const {
-    return remaining_data_bytes_ > 0 && payloads_.back().call_id == call_id;
+  // Returns the call whose data frame is in progress, or kNoticeId.
+  uint64_t GetCurrentCallId() const {
+    return remaining_data_bytes_ > 0 ? payloads_.back().call_id : kNoticeId;
   }
   bool HasSendableBytes() const;
   uint64_t GetSendablePayloadBytes() const;
@@ -76,9 +79,7 @@ class SendQueue {
   // Covers the data frame that StartBatch is about to add. Returns false if it must be copied.
   bool AddZeroCopyReference();
   // Returns the unsent bytes of the current data frame.
-  Segments GetFrameSegments(const BufferAccess& access) const;
-  // Returns false if the socket took only a part.
-  Result<bool> SendBatch(ByteStream& stream, uint64_t max_bytes, TransferLock* lock);
+  Segments GetFrameSegments() const;
   void ConsumeSentBytes(size_t size);
 
   // The bytes whose order is fixed: whole frames, then possibly the header of a data frame, whose
@@ -93,8 +94,6 @@ class SendQueue {
   std::vector<ZeroCopyReference> zero_copy_references_;
   std::shared_ptr<void> pipe_retention_;  // Held while a zero-copy payload is being sent.
   uint64_t sent_bytes_ = 0;
-  // Of the system call in progress. The peer can acknowledge them before that call returns.
-  uint64_t writing_bytes_ = 0;
   bool is_suspended_ = false;
   bool has_urgent_bytes_ = false;  // Since the queue was last empty.
 };

@@ -57,8 +57,6 @@ bool CallbackQueue::HasUnhandledSignal(int signal_number) {
 }
 
 void CallbackQueue::RunCallbacks() {
-  eventfd_t count = 0;
-  eventfd_read(event_.Get(), &count);
   std::vector<std::function<void()>> callbacks;
   {
     const std::lock_guard lock(mutex_);

@@ -25,7 +25,7 @@ class CallbackQueue {
   // Whether the signal has arrived since the last RunCallbacks.
   static bool HasUnhandledSignal(int signal_number);
 
-  // Becomes readable when RunCallbacks has work.
+  // Is written when RunCallbacks has work, and never read, so watch it with EPOLLET.
   int GetDescriptor() const { return event_.Get(); }
   void RunCallbacks();
 

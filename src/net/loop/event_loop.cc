@@ -1,5 +1,6 @@
 #include "net/loop/event_loop.h"
 
+#include <absl/functional/function_ref.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
@@ -8,9 +9,8 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <array>
+#include <atomic>
 #include <cerrno>
-#include <deque>
 #include <mutex>
 #include <optional>
 #include <random>
@@ -23,33 +23,35 @@
 #include "net/loop/call_table.h"
 #include "net/loop/callback_queue.h"
 #include "net/loop/cpu_limit.h"
-#include "net/loop/io_thread_pool.h"
 #include "net/loop/job_table.h"
+#include "net/loop/loop_scheduler.h"
 #include "net/loop/stall_meter.h"
 #include "net/loop/timer_queue.h"
 
 namespace stripecache {
 namespace {
 
-constexpr size_t kMaxEventsPerWait = 64;
-constexpr Duration kMaxWaitTime = 1h;
 // Frees a reply that fits in the socket's buffer but is never read, which stall_timeout cannot see.
 constexpr Duration kIncomingDeliveryTimeout = 12s;
-// journal/client-threading.md has the measurements behind these five.
+// journal/client-threading.md has the measurements behind this.
 constexpr size_t kMaxIoThreadCount = 8;
-// A smaller payload never justifies an I/O thread, and a large one always does.
-constexpr uint64_t kMinTransferBytes = 32 * kKiB;
-constexpr uint64_t kLargeTransferBytes = 512 * kKiB;
-// The loop gains a thread when none has waited for events for this long.
-constexpr Duration kMaxBusyTime = 500us;
-// An I/O thread leaves the loop when it has moved no payload for this long.
-constexpr Duration kIoThreadIdleTimeout = 2ms;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kAcceptWarningInterval = 1min;
 
 // Of the calling thread.
 thread_local const EventLoop* running_loop = nullptr;
-thread_local TimePoint last_transfer_time;
+
+// Makes IsInCallback true on the calling thread.
+class RunningLoopScope {
+ public:
+  explicit RunningLoopScope(const EventLoop* loop) : outer_(std::exchange(running_loop, loop)) {}
+  RunningLoopScope(const RunningLoopScope&) = delete;
+  RunningLoopScope& operator=(const RunningLoopScope&) = delete;
+  ~RunningLoopScope() { running_loop = outer_; }
+
+ private:
+  const EventLoop* const outer_;
+};
 
 size_t ChooseMaxIoThreadCount(const EventLoopOptions& options) {
   const size_t core_count = options.use_transfer_threads ? GetUsableCoreCount() : 1;
@@ -60,7 +62,7 @@ timespec ToTimespec(Duration duration) {
   return {.tv_sec = duration / 1s, .tv_nsec = (duration % 1s).count()};
 }
 
-class EpollEventLoop final : public EventLoop {
+class EpollEventLoop final : public EventLoop, private LoopScheduler::Loop {
  public:
   EpollEventLoop(EventLoopOptions options, FileDescriptor epoll,
                  FileDescriptor callback_queue_event);
@@ -109,11 +111,9 @@ class EpollEventLoop final : public EventLoop {
 
   Result<Address> Listen(const Address& address, RequestCallback callback) override;
   int GetListenerDescriptor() const override { return listener_descriptor_; }
-  void RunUntil(const std::function<bool()>& is_done) override { RunLoop(is_done, kMaxWaitTime); }
+  void RunUntil(const std::function<bool()>& is_done) override;
   void EndIteration() override { context_.is_iteration_ended = true; }
-  void Poll() override {
-    RunLoop([is_done = false]() mutable { return std::exchange(is_done, true); }, 0s);
-  }
+  void Poll() override;
   bool IsInCallback() const override { return running_loop == this; }
   void Post(std::function<void()> callback) override {
     callback_queue_.PostCallback(std::move(callback));
@@ -128,6 +128,7 @@ class EpollEventLoop final : public EventLoop {
     return {counters_.begin(), counters_.end()};
   }
   uint64_t GetSentBytes() const override { return context_.sent_bytes; }
+  double GetUtilization() const override { return scheduler_->GetUtilization(); }
   Duration GetLongestStall() const override { return stalls_.GetLongestStall(); }
   uint64_t GetBufferedBytes() const override { return context_.buffered_bytes; }
   size_t GetConnectionCount() const override { return connections_.GetConnectionCount(); }
@@ -140,17 +141,14 @@ class EpollEventLoop final : public EventLoop {
   uint64_t AddTimer(Duration delay, std::function<void()> callback);
   Status WatchDescriptor(int descriptor, void* data, uint32_t events = EPOLLIN);
   void ScheduleProgressCheck();
-  void RunLoop(const std::function<bool()>& is_done, Duration max_wait_time);
-  void RunIoThread();
-  // Wakes a waiting thread if it does not know of work that the calling thread leaves behind.
-  void WakeWaitingThread();
-  // Evaluates the condition of RunLoop, unless it has already held.
-  bool ShouldStop() { return is_stopped_ = is_stopped_ || (*is_done_)(); }
-  void PrepareTransfer(uint64_t remaining_bytes);
+  // Calls `run` between two flushes.
+  void RunAsOwner(absl::FunctionRef<void()> run);
+  LoopScheduler::Output RunIteration(const LoopScheduler::Input& input) override;
+  LoopScheduler::Output GetIterationOutput();
+  size_t WaitForEvents(std::span<epoll_event> events, Duration timeout) override;
+  void WakeOneThread() override { eventfd_write(callback_queue_.GetDescriptor(), 1); }
   void FlushConnections();
-  void HandleEvents(Duration max_wait_time);
-  void WaitForEvents(Duration max_wait_time);
-  void DispatchEvents();
+  void DispatchEvent(const epoll_event& event);
   void AcceptConnections();
   void ScheduleAcceptRetry();
   PayloadReceiver HandleMessage(Connection& connection, uint64_t call_id,
@@ -159,6 +157,7 @@ class EpollEventLoop final : public EventLoop {
   const Duration stall_timeout_;
   int listener_descriptor_;
   const Duration added_round_trip_;
+  const size_t max_io_thread_count_;
   CloseOnForkDescriptor epoll_;
   std::mt19937_64 random_;
   mutable std::mutex counter_mutex_;
@@ -176,19 +175,10 @@ class EpollEventLoop final : public EventLoop {
   std::shared_ptr<void> pipe_retention_;  // Only a server keeps its pipes while it is idle.
   std::shared_ptr<void> staging_buffer_;
   TimePoint next_accept_warning_time_;
-  bool is_isolated_ = false;
-  const std::function<bool()>* is_done_ = nullptr;  // Set during RunLoop.
-
-  // While is_stopped_, I/O threads that are not in busy_thread_count_ use only the members below,
-  // so the owner needs the mutex only inside RunLoop.
-  bool is_stopped_ = true;
-  std::deque<epoll_event> ready_events_;
-  size_t waiting_thread_count_ = 0;
-  size_t busy_thread_count_ = 0;
-  TimePoint awaited_deadline_ =
-      TimePoint::max();  // The timer for which a waiting thread will wake.
-  TimePoint last_idle_time_;
-  std::optional<IoThreadPool> io_threads_;
+  std::atomic<bool> is_isolated_ = false;
+  bool has_posted_callbacks_ = false;
+  const std::function<bool()>* is_done_ = nullptr;  // Set during RunUntil.
+  std::optional<LoopScheduler> scheduler_;
 };
 
 class SocketReplyChannel final : public ReplyChannel {
@@ -216,6 +206,7 @@ EpollEventLoop::EpollEventLoop(EventLoopOptions options, FileDescriptor epoll,
     : stall_timeout_(options.stall_timeout),
       listener_descriptor_(options.listener_descriptor),
       added_round_trip_(options.added_round_trip),
+      max_io_thread_count_(ChooseMaxIoThreadCount(options)),
       epoll_(std::move(epoll)),
       connections_(context_, options.max_buffered_bytes,
                    [this](Connection& connection) { calls_.HandleConnectionFailure(connection); }),
@@ -227,12 +218,7 @@ EpollEventLoop::EpollEventLoop(EventLoopOptions options, FileDescriptor epoll,
   random_.seed(seed);
   context_.environment = this;
   context_.epoll = epoll_.Get();
-  const size_t max_thread_count = ChooseMaxIoThreadCount(options);
-  io_threads_.emplace(max_thread_count, [this] { RunIoThread(); });
-  if (max_thread_count > 0) {
-    context_.loop_mutex = &io_threads_->GetMutex();
-    context_.on_transfer = std::bind_front(&EpollEventLoop::PrepareTransfer, this);
-  }
+  scheduler_.emplace(static_cast<LoopScheduler::Loop&>(*this), max_io_thread_count_);
   context_.credentials = std::move(options.credentials);
   context_.connection_limit = options.connection_limit
                                   ? std::move(options.connection_limit)
@@ -243,7 +229,7 @@ EpollEventLoop::EpollEventLoop(EventLoopOptions options, FileDescriptor epoll,
 
 // Callbacks may own handles, whose destructors need the tables to be intact.
 EpollEventLoop::~EpollEventLoop() {
-  io_threads_.reset();
+  scheduler_.reset();
   jobs_.RemoveAllJobs();
   timers_.RemoveAllTimers();
   calls_.RemoveAllCalls();
@@ -287,155 +273,111 @@ Result<Address> EpollEventLoop::Listen(const Address& address, RequestCallback c
   return listener.address;
 }
 
-void EpollEventLoop::RunLoop(const std::function<bool()>& is_done, Duration max_wait_time) {
+void EpollEventLoop::RunAsOwner(absl::FunctionRef<void()> run) {
   CHECK(!IsInCallback(), "a callback called RunUntil or Poll");
-  const std::lock_guard lock(io_threads_->GetMutex());
-  const EventLoop* const outer_loop = std::exchange(running_loop, this);
+  const RunningLoopScope scope(this);
   // The default timer slack of a thread would add up to 50 us to each delayed reply.
   if (added_round_trip_ > 0s) prctl(PR_SET_TIMERSLACK, 1);
   SwapStagingBuffer(staging_buffer_);
   FlushConnections();
-  is_done_ = &is_done;
-  is_stopped_ = false;
-  last_idle_time_ = GetTime();
-  // The caller that ended the iteration has posted the buffer for the postponed reads.
-  if (context_.is_iteration_ended) ready_events_.push_front({.data = {.ptr = &callback_queue_}});
-  while (!ShouldStop()) {
-    // An event wakes any one of the threads that wait for it, so this one could miss its condition.
-    context_.has_io_threads = io_threads_->GetActiveCount() > 0;
-    if (context_.has_io_threads && max_wait_time > 0s) {
-      WakeWaitingThread();
-      io_threads_->WaitForNotification();
-    } else {
-      HandleEvents(max_wait_time);
-    }
-  }
-  while (busy_thread_count_ > 0) io_threads_->WaitForNotification();
+  run();
   FlushConnections();
   SwapStagingBuffer(staging_buffer_);
-  running_loop = outer_loop;
 }
 
-void EpollEventLoop::RunIoThread() {
-  running_loop = this;
-  last_transfer_time = std::chrono::steady_clock::now();
-  while (!ShouldStop()) {
-    const Duration remaining_time = last_transfer_time + kIoThreadIdleTimeout - GetTime();
-    if (remaining_time <= 0s) return WakeWaitingThread();
-    HandleEvents(remaining_time);
-  }
-  if (busy_thread_count_ == 0) io_threads_->NotifyOwner();
+void EpollEventLoop::Poll() {
+  RunAsOwner([this] { RunIteration(scheduler_->PollEvents()); });
+}
+
+void EpollEventLoop::RunUntil(const std::function<bool()>& is_done) {
+  RunAsOwner([&] {
+    is_done_ = &is_done;
+    if (max_io_thread_count_ > 0)
+      context_.queue_transfer = std::bind_front(&LoopScheduler::QueueTransfer, &*scheduler_);
+    if (const LoopScheduler::Output output = GetIterationOutput(); !output.is_done) {
+      for (const auto& transfer : scheduler_->Run(output.deadline)) {
+        if (Connection* connection = transfer->GetConnection()) connection->ReclaimStream();
+      }
+    }
+    context_.queue_transfer = nullptr;
+    is_done_ = nullptr;
+  });
 }
 
 void EpollEventLoop::RunPostedCallbacks() {
-  if (context_.loop_mutex == nullptr) return;
-  const std::lock_guard lock(*context_.loop_mutex);
-  if (is_stopped_) return;
-  const EventLoop* const outer_loop = std::exchange(running_loop, this);
-  ++busy_thread_count_;
-  callback_queue_.RunCallbacks();
-  FlushConnections();
-  --busy_thread_count_;
-  running_loop = outer_loop;
-  if (ShouldStop() && busy_thread_count_ == 0) io_threads_->NotifyOwner();
-  // A waiting thread knows neither the new timers and tasks, nor that the loop has stopped.
-  if (waiting_thread_count_ > 0) eventfd_write(callback_queue_.GetDescriptor(), 1);
-}
-
-void EpollEventLoop::WakeWaitingThread() {
-  if (waiting_thread_count_ > 0 &&
-      (timers_.GetNextDeadline() < awaited_deadline_ || !ready_events_.empty()))
-    eventfd_write(callback_queue_.GetDescriptor(), 1);
-}
-
-void EpollEventLoop::PrepareTransfer(uint64_t remaining_bytes) {
-  if (remaining_bytes < kMinTransferBytes || is_stopped_) return;
-  last_transfer_time = GetTime();
-  if (waiting_thread_count_ > 0) last_idle_time_ = last_transfer_time;
-  // A large get needs its threads at once. Further threads mostly wait for the mutex.
-  size_t spare_count = last_transfer_time - last_idle_time_ > kMaxBusyTime ? 1 : 0;
-  if (remaining_bytes >= kLargeTransferBytes &&
-      io_threads_->GetActiveCount() < kMaxIoThreadCount / 2)
-    spare_count = 2;
-  while (waiting_thread_count_ + io_threads_->GetStartingCount() < spare_count &&
-         io_threads_->ActivateThread()) {
-    context_.has_io_threads = true;
-  }
+  if (max_io_thread_count_ == 0) return;
+  scheduler_->Assist([this] {
+    const RunningLoopScope scope(this);
+    callback_queue_.RunCallbacks();
+    FlushConnections();
+    return GetIterationOutput();
+  });
 }
 
 void EpollEventLoop::FlushConnections() {
   if (!is_isolated_) connections_.FlushConnections();
 }
 
-// Sockets come before timers, so that after a pause a reply that has arrived beats its timeout.
-void EpollEventLoop::HandleEvents(Duration max_wait_time) {
-  jobs_.RunLoopTask();
-  if (jobs_.HasLoopTasks()) max_wait_time = 0s;
-  if (is_isolated_) {
-    pollfd entry{.fd = callback_queue_.GetDescriptor(), .events = POLLIN};
-    const timespec wait_time =
-        ToTimespec(std::clamp(timers_.GetNextDeadline() - GetTime(), Duration(0), max_wait_time));
-    if (ppoll(&entry, 1, &wait_time, nullptr) > 0) callback_queue_.RunCallbacks();
-  } else if (ready_events_.empty()) {
-    WaitForEvents(max_wait_time);
+LoopScheduler::Output EpollEventLoop::RunIteration(const LoopScheduler::Input& input) {
+  const RunningLoopScope scope(this);
+  stalls_.RecordWakeup(GetTime());
+  context_.has_io_threads = input.has_io_threads;
+  // The caller that ended the iteration has posted the buffer for the postponed reads.
+  if (std::exchange(context_.is_iteration_ended, false)) callback_queue_.RunCallbacks();
+  bool has_moved_payload = false;
+  for (const auto& transfer : input.finished_transfers) {
+    has_moved_payload |= transfer->GetPayloadBytes() >= LoopScheduler::kMinPayloadBytes;
+    if (Connection* connection = transfer->GetConnection()) connection->FinishTransfer();
   }
-  if (is_stopped_) return;
-  ++busy_thread_count_;
-  DispatchEvents();
-  FlushConnections();
-  timers_.RunExpiredTimers(GetTime());
-  FlushConnections();
-  --busy_thread_count_;
+  for (const epoll_event& event : input.events) DispatchEvent(event);
+  // A single thread first reads all ready sockets. That combines the messages to each peer, and
+  // after a pause, a reply that has arrived beats its timeout.
+  if (input.has_io_threads || !scheduler_->HasQueuedTransfers()) {
+    if (std::exchange(has_posted_callbacks_, false)) callback_queue_.RunCallbacks();
+    FlushConnections();
+    timers_.RunExpiredTimers(GetTime());
+    FlushConnections();
+    jobs_.RunLoopTask();
+  } else if (has_moved_payload) {
+    // The requests that replace the transferred bytes must not wait for the next transfer.
+    FlushConnections();
+  }
+  stalls_.RecordPoll(GetTime());
+  return GetIterationOutput();
 }
 
-void EpollEventLoop::WaitForEvents(Duration max_wait_time) {
-  const TimePoint start_time = GetTime();
-  const TimePoint deadline = timers_.GetNextDeadline();
-  const bool awaits_timer = deadline < awaited_deadline_;
-  if (awaits_timer) {
-    awaited_deadline_ = deadline;
-    max_wait_time = std::clamp(deadline - start_time, Duration(0), max_wait_time);
+LoopScheduler::Output EpollEventLoop::GetIterationOutput() {
+  const bool has_work = jobs_.HasLoopTasks() || has_posted_callbacks_;
+  return {has_work ? GetTime() : timers_.GetNextDeadline(), is_done_ != nullptr && (*is_done_)()};
+}
+
+size_t EpollEventLoop::WaitForEvents(std::span<epoll_event> events, Duration timeout) {
+  timespec wait_time = ToTimespec(timeout);
+  if (is_isolated_) {
+    pollfd entry{.fd = callback_queue_.GetDescriptor(), .events = POLLIN};
+    eventfd_t count = 0;
+    if (ppoll(&entry, 1, &wait_time, nullptr) > 0) eventfd_read(entry.fd, &count);
+    events.front() = {.data = {.ptr = &callback_queue_}};
+    return 1;
   }
-  std::array<epoll_event, kMaxEventsPerWait> events;
-  // Further events go to the other waiting threads.
-  const int max_event_count = waiting_thread_count_++ > 0 ? 1 : events.size();
-  timespec wait_time = ToTimespec(max_wait_time);
   int event_count = 0;
-  stalls_.RecordPoll(start_time);
-  if (context_.loop_mutex != nullptr) context_.loop_mutex->unlock();
-  while ((event_count = epoll_pwait2(epoll_.Get(), events.data(), max_event_count, &wait_time,
-                                     nullptr)) < 0) {
+  while ((event_count = epoll_pwait2(epoll_.Get(), events.data(), static_cast<int>(events.size()),
+                                     &wait_time, nullptr)) < 0) {
     CHECK(errno == EINTR, "{}", MakeSystemError("epoll_pwait2").GetMessage());
     wait_time = {};
   }
-  const TimePoint end_time = std::chrono::steady_clock::now();
-  if (context_.loop_mutex != nullptr) context_.loop_mutex->lock();
-  --waiting_thread_count_;
-  if (awaits_timer && awaited_deadline_ == deadline) awaited_deadline_ = TimePoint::max();
-  // A shorter call has not slept.
-  if (end_time - start_time > 20us) last_idle_time_ = end_time;
-  ready_events_.insert(ready_events_.end(), events.begin(), events.begin() + event_count);
-  if (!is_stopped_) stalls_.RecordWakeup(end_time);
+  return event_count;
 }
 
-void EpollEventLoop::DispatchEvents() {
-  context_.is_iteration_ended = false;
-  for (size_t count = ready_events_.size();
-       count > 0 && !ready_events_.empty() && !context_.is_iteration_ended && !is_isolated_ &&
-       !is_stopped_;
-       --count) {
-    const epoll_event event = ready_events_.front();
-    ready_events_.pop_front();
-    if (event.data.ptr == &callback_queue_) {
-      callback_queue_.RunCallbacks();
-    } else if (event.data.ptr == &listener_) {
-      AcceptConnections();
-    } else {
-      const TimePoint previous_transfer_time = last_transfer_time;
-      connections_.HandleEvent(event);
-      // The requests that replace the transferred bytes must not wait for the next transfer.
-      if (last_transfer_time != previous_transfer_time) FlushConnections();
-    }
+void EpollEventLoop::DispatchEvent(const epoll_event& event) {
+  if (event.data.ptr == &callback_queue_) {
+    has_posted_callbacks_ = true;
+  } else if (is_isolated_) {
+    return;
+  } else if (event.data.ptr == &listener_) {
+    AcceptConnections();
+  } else {
+    connections_.HandleEvent(event);
   }
 }
 

@@ -41,14 +41,13 @@ struct EventLoopOptions {
   Duration added_round_trip{0};
 };
 
-// One thread at a time uses a loop, and that thread may change. Only Post, RunPostedCallbacks and
-// GetCounters are thread-safe. Messages are sent and callbacks run only during RunUntil and Poll,
-// which callbacks must not call. Destruction closes the connections and runs no callback.
+// One thread at a time uses a loop, and that thread may change. Only Post, RunPostedCallbacks,
+// GetUtilization and GetCounters are thread-safe. Messages are sent and callbacks run only during
+// RunUntil and Poll, which callbacks must not call. Destruction closes the connections and runs no
+// callback.
 //
 // With use_transfer_threads, I/O threads take over from the caller of RunUntil while payloads keep
-// one thread busy. They share one mutex, which a thread holds for callbacks and releases to wait,
-// to send, and to receive and verify. Callbacks thus still run one at a time, on the thread that
-// has the event, and no byte or event passes between threads. See journal/client-threading.md.
+// one thread busy. Callbacks still run one at a time; see LoopScheduler.
 //
 // fork() closes the descriptors of every loop in the child, which does not affect the parent. The
 // child must leak the loops that it inherits (unique_ptr::release) and create new ones.
@@ -80,8 +79,8 @@ class EventLoop : public Environment {
 
   // Runs `callback` on the loop's thread.
   virtual void Post(std::function<void()> callback) = 0;
-  // With use_transfer_threads and while another thread is in RunUntil, runs the posted callbacks
-  // and sends their messages on the calling thread. Otherwise does nothing.
+  // With use_transfer_threads and while another thread is in RunUntil but none in a callback, runs
+  // the posted callbacks and sends their messages on the calling thread. Otherwise does nothing.
   virtual void RunPostedCallbacks() = 0;
   // Runs `callback` on the loop's thread after the process receives the signal, on any thread. At
   // most one loop of a process handles signals.
@@ -95,6 +94,8 @@ class EventLoop : public Environment {
   virtual std::map<std::string, uint64_t> GetCounters() const = 0;
   // Returns the bytes written to all sockets.
   virtual uint64_t GetSentBytes() const = 0;
+  // See LoopScheduler::GetUtilization.
+  virtual double GetUtilization() const = 0;
   // See StallMeter.
   virtual Duration GetLongestStall() const = 0;
   // Returns the heap memory of all connections and their queues. Payloads are borrowed and are not

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <cstring>
 #include <optional>
 
@@ -84,7 +83,7 @@ class TlsStream final : public ByteStream {
   }
 
   Result<size_t> ReadBytes(std::span<iovec> buffers) override {
-    return RunLocked([&] { return ReadLocked(buffers); });
+    return RunWithSsl([&] { return ReadPlainText(buffers); });
   }
   Result<size_t> DiscardBytes(size_t size) override {
     std::array<char, kRecordBytes> bytes;
@@ -103,14 +102,14 @@ class TlsStream final : public ByteStream {
     return total_size;
   }
   Result<size_t> WriteBytes(std::span<iovec> buffers, WriteOptions options) override {
-    Result<size_t> size = RunLocked([&] { return WriteLocked(buffers, options.has_more); });
+    Result<size_t> size = RunWithSsl([&] { return WritePlainText(buffers, options.has_more); });
     if (!size.IsOk()) shutdown(socket_, SHUT_RDWR);
     return size;
   }
   bool CanWriteByReference() const override { return false; }
 
   void EndOutput() override {
-    std::ignore = RunLocked([&]() -> Result<size_t> {
+    std::ignore = RunWithSsl([&]() -> Result<size_t> {
       if (is_established_ && unsent_output_.empty()) openssl.SSL_shutdown(ssl_);
       openssl.ERR_clear_error();
       RETURN_IF_ERROR(SendOutput(/*has_more=*/false));
@@ -128,16 +127,15 @@ class TlsStream final : public ByteStream {
         return bytes.size();
       return MakeError(StatusCode::kCorrupt, "no TLS channel binding: {}", TakeOpenSslError());
     };
-    RETURN_IF_ERROR(RunLocked(export_bytes).GetStatus());
+    RETURN_IF_ERROR(RunWithSsl(export_bytes).GetStatus());
     return std::string(bytes.begin(), bytes.end());
   }
 
  private:
   // Runs `operation` with a valid ssl_. The first failure is final, as OpenSSL requires.
   template <typename Operation>
-  Result<size_t> RunLocked(const Operation& operation) {
+  Result<size_t> RunWithSsl(const Operation& operation) {
     const OpenSslScope scope;
-    const std::lock_guard lock(mutex_);
     if (failure_.IsOk()) failure_ = ssl_ == nullptr ? CreateSsl() : LoadOpenSsl();
     RETURN_IF_ERROR(failure_);
     openssl.ERR_clear_error();  // SSL_get_error would report an error of the host program.
@@ -155,7 +153,7 @@ class TlsStream final : public ByteStream {
   Status CheckResult(int result);
   Status ContinueHandshake();
 
-  Result<size_t> ReadLocked(std::span<iovec> buffers);
+  Result<size_t> ReadPlainText(std::span<iovec> buffers);
   Status FillBuffers(std::span<iovec> buffers, size_t& size);
   // Copies ciphertext from the socket without removing it, and returns whether more may follow.
   Result<bool> PeekInput(size_t plain_bytes);
@@ -164,7 +162,7 @@ class TlsStream final : public ByteStream {
   // Removes from the socket what OpenSSL has read.
   Status ConsumeInput();
 
-  Result<size_t> WriteLocked(std::span<iovec> buffers, bool has_more);
+  Result<size_t> WritePlainText(std::span<iovec> buffers, bool has_more);
   Status EncryptBytes(std::span<const char> bytes);
   Status EncryptBuffers(BufferCursor& cursor, size_t size);
   // Sends unsent_output_ and output_, and keeps the rest in the former.
@@ -179,14 +177,13 @@ class TlsStream final : public ByteStream {
   TlsContexts& contexts_;
   const std::optional<Address> server_address_;
   const uint64_t max_bytes_per_key_;
-  std::atomic<uint32_t> undecoded_bytes_ = 0;
-  std::atomic<uint32_t> allocated_bytes_ = 0;
+  uint32_t undecoded_bytes_ = 0;
+  uint32_t allocated_bytes_ = 0;
 
-  std::mutex mutex_;  // Guards the members below.
   SSL* ssl_ = nullptr;
   Status failure_;
   bool is_established_ = false;
-  std::span<char> buffer_;  // Valid during RunLocked. It contains input_ or output_.
+  std::span<char> buffer_;  // Valid during RunWithSsl. It contains input_ or output_.
 
   Status input_failure_;       // The output can continue after the end of the input.
   std::span<char> input_;      // Peeked, and not yet read by OpenSSL.
@@ -232,7 +229,7 @@ bool TlsStream::HandleBioRead(std::span<char> destination, size_t* size) {
   std::memcpy(destination.data(), input_.data(), *size);
   input_ = input_.subspan(*size);
   consumed_bytes_ += *size;
-  undecoded_bytes_.store(undecoded_bytes_ + *size, std::memory_order_relaxed);  // One writer.
+  undecoded_bytes_ += *size;
   return true;
 }
 
@@ -317,7 +314,7 @@ Status TlsStream::ContinueHandshake() {
   return {StatusCode::kSystemError, "the TLS handshake does not fit in the socket's send buffer"};
 }
 
-Result<size_t> TlsStream::ReadLocked(std::span<iovec> buffers) {
+Result<size_t> TlsStream::ReadPlainText(std::span<iovec> buffers) {
   RETURN_IF_ERROR(input_failure_);
   size_t size = 0;
   input_failure_ = FillBuffers(buffers, size);
@@ -365,7 +362,7 @@ Status TlsStream::DecryptInput(BufferCursor& cursor, size_t& size) {
     size_t read_size = 0;
     const int result = openssl.SSL_read_ex(ssl_, bytes.data(), bytes.size(), &read_size);
     if (result != 1) return CheckResult(result);
-    undecoded_bytes_.store(0, std::memory_order_relaxed);
+    undecoded_bytes_ = 0;
     cursor.SkipBytes(read_size);
     size += read_size;
   }
@@ -382,7 +379,7 @@ Status TlsStream::ConsumeInput() {
   return {StatusCode::kUnavailable, "reset during a read"};
 }
 
-Result<size_t> TlsStream::WriteLocked(std::span<iovec> buffers, bool has_more) {
+Result<size_t> TlsStream::WritePlainText(std::span<iovec> buffers, bool has_more) {
   const size_t requested_size = SumSizes(buffers);
   if (requested_size == 0) return 0;
   RETURN_IF_ERROR(SendOutput(/*has_more=*/false));

@@ -23,8 +23,7 @@ inline constexpr size_t kTlsRecordOverheadBytes = 22;
 inline constexpr uint64_t kMaxBytesPerTlsKey = 64 * kGiB;
 
 // `socket` and `contexts` must outlive the stream. A failed handshake fails the next read: with
-// kUnauthenticated if either end rejects a certificate, and otherwise with kCorrupt. One thread may
-// read while another writes.
+// kUnauthenticated if either end rejects a certificate, and otherwise with kCorrupt.
 std::unique_ptr<ByteStream> CreateTlsServerStream(int socket, TlsContexts& contexts);
 std::unique_ptr<ByteStream> CreateTlsClientStream(int socket, TlsContexts& contexts,
                                                   const Address& server_address,
