@@ -8,6 +8,7 @@
 
 #include "cli/core_dumps.h"
 #include "cli/daemon_log.h"
+#include "net/connection/zero_copy.h"
 #include "protocol/data_messages.h"
 
 namespace stripecache {
@@ -60,7 +61,7 @@ void AddDaemonOptions(Command& command, DaemonOptions* options) {
 
 void InitializeDaemonProcess(const DaemonOptions& options) {
   StartDaemonLog(options.log_level);
-  std::signal(SIGPIPE, SIG_IGN);
+  IgnorePipeSignal();
   DisableCoreDumps();
 }
 

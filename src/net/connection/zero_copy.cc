@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <csignal>
 #include <memory>
@@ -18,6 +19,8 @@ namespace {
 // The default limit of a user is 64 MiB.
 constexpr int kPipeBytes = 512 * kKiB;
 constexpr size_t kMaxIdlePipeCount = 2;
+
+std::atomic<bool> is_pipe_signal_ignored = false;
 
 struct Pipe {
   explicit Pipe(std::array<int, 2> ends)
@@ -73,6 +76,7 @@ bool IsSpliceDenied(int error) {
 
 // splice has no MSG_NOSIGNAL, and a library must not change how its host handles SIGPIPE.
 ssize_t SpliceWithoutSignal(int pipe, int socket, size_t size, unsigned flags) {
+  if (is_pipe_signal_ignored) return splice(pipe, nullptr, socket, nullptr, size, flags);
   sigset_t pipe_signal;
   sigset_t previous_mask;
   sigemptyset(&pipe_signal);
@@ -91,6 +95,11 @@ ssize_t SpliceWithoutSignal(int pipe, int socket, size_t size, unsigned flags) {
 }
 
 }  // namespace
+
+void IgnorePipeSignal() {
+  std::signal(SIGPIPE, SIG_IGN);
+  is_pipe_signal_ignored = true;
+}
 
 std::shared_ptr<void> RetainPipes() {
   auto& pool = GetProcessInstance<PipePool>();

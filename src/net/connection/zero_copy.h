@@ -22,6 +22,10 @@ inline constexpr size_t kMinZeroCopyBytes = 64 * kKiB;
 // SIGPIPE.
 std::optional<ssize_t> SendByReference(int socket, std::span<const iovec> vectors, bool has_more);
 
+// Ignores SIGPIPE in this process, which saves two system calls in each SendByReference. Only for
+// programs that never change its handling afterwards.
+void IgnorePipeSignal();
+
 // Even an empty pipe counts toward its user's limit, so SendByReference keeps its pipes for reuse
 // only while a copy of the result exists.
 std::shared_ptr<void> RetainPipes();
