@@ -78,7 +78,8 @@ struct ObjectInfo {
 };
 
 // A value that Client::Get returned. `bytes` is writable, 64-byte aligned, and valid as long as a
-// copy of `owner` exists, even after the Client is destroyed.
+// copy of `owner` exists, even after the Client is destroyed. It may map the host's cache; a write
+// then copies the page, and no other result sees it.
 struct Value {
   ObjectInfo info;
   std::span<std::byte> bytes;

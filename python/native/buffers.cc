@@ -5,7 +5,6 @@
 
 #include <string_view>
 
-#include "client/runtime/buffer_pool.h"
 #include "errors.h"
 
 namespace stripecache {
@@ -105,10 +104,7 @@ py::object TruncateBytesObject(py::object bytes, size_t size_bytes) {
   return TakeNewObject(object);
 }
 
-AllocatedBuffer AllocateAlignedView(size_t size_bytes) {
-  const Buffer buffer = GetValueOrRaise(AllocatePooledBuffer(size_bytes));
-  return {py::memoryview(py::cast(buffer)), buffer.bytes};
-}
+py::object CreateView(Buffer buffer) { return py::memoryview(py::cast(std::move(buffer))); }
 
 void DefineBufferClass(py::module_& module) {
   py::class_<Buffer>(module, "Buffer", py::buffer_protocol()).def_buffer([](Buffer& buffer) {

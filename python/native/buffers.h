@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "client/runtime/buffer_pool.h"
 #include "common/bytes.h"
 
 namespace stripecache {
@@ -50,8 +51,8 @@ AllocatedBuffer AllocateBytesObject(size_t size_bytes);
 
 // Requires that `bytes` is the only reference to its object.
 pybind11::object TruncateBytesObject(pybind11::object bytes, size_t size_bytes);
-// The object is a writable memoryview, aligned to 64 bytes. Its memory is later reused.
-AllocatedBuffer AllocateAlignedView(size_t size_bytes);
+// Returns a writable memoryview that keeps `buffer`.
+pybind11::object CreateView(Buffer buffer);
 // Defines the class that owns the memory of those views.
 void DefineBufferClass(pybind11::module_& module);
 

@@ -9,6 +9,7 @@
 #include "buffers.h"
 #include "call_stack.h"
 #include "client/lease/create_operation.h"
+#include "client/read/private_read_call.h"
 #include "client/runtime/call_runner.h"
 #include "client/token_description.h"
 #include "client/write/remove_version_operation.h"
@@ -52,9 +53,10 @@ py::object ConvertStatus(const Status& status) {
 }
 
 // Returns false for a miss.
-bool CheckHit(const Result<ObjectInfo>& info) {
-  if (info.GetCode() == StatusCode::kMiss) return false;
-  RaiseIfError(info.GetStatus());
+template <typename T>
+bool CheckHit(const Result<T>& outcome) {
+  if (outcome.GetCode() == StatusCode::kMiss) return false;
+  RaiseIfError(outcome.GetStatus());
   return true;
 }
 
@@ -64,24 +66,28 @@ class ValueReader {
   // If `is_typed`, the result has the content type, and a value with one is an aligned view.
   ValueReader(PythonCall& call, bool is_typed) : call_(call), is_typed_(is_typed) {}
 
-  AsyncBufferAllocator GetAllocator() {
-    return [this](const ObjectInfo& info, BufferCallback provide_buffer) {
-      call_.DelegateStep([this, info] { return AllocateBuffer(info); }, std::move(provide_buffer));
-    };
+  PrivateBuffer GetBuffer() {
+    return {[is_typed = is_typed_](const ObjectInfo& info) {
+              return !is_typed || info.content_type.empty();
+            },
+            [this](const ObjectInfo& info, BufferCallback provide_buffer) {
+              call_.DelegateStep([this, info] { return AllocateBuffer(info); },
+                                 std::move(provide_buffer));
+            }};
   }
 
-  py::object ConvertOutcome(const Result<ObjectInfo>& info) const {
-    if (!CheckHit(info)) return py::none();
+  py::object ConvertOutcome(const Result<Value>& value) const {
+    if (!CheckHit(value)) return py::none();
     if (!is_typed_) return buffer_.object;
-    return py::make_tuple(DecodeText(info->content_type), buffer_.object);
+    return py::make_tuple(DecodeText(value->info.content_type),
+                          value->owner ? CreateView({value->bytes, value->owner}) : buffer_.object);
   }
 
  private:
   Result<MutableByteSpan> AllocateBuffer(const ObjectInfo& info) {
     try {
       const py::error_scope signal_exception;
-      buffer_ = is_typed_ && !info.content_type.empty() ? AllocateAlignedView(info.size_bytes)
-                                                        : AllocateBytesObject(info.size_bytes);
+      buffer_ = AllocateBytesObject(info.size_bytes);
     } catch (const py::error_already_set&) {
       return MakeError(StatusCode::kSystemError, "cannot allocate {} bytes for the value",
                        info.size_bytes);
@@ -157,8 +163,8 @@ CallStarter PrepareGet(PythonCall& call, const Client& client, const std::string
   auto& reader = call.CreateResource<ValueReader>(call, kIsTyped);
   return [&] {
     const auto convert = std::bind_front(&ValueReader::ConvertOutcome, &reader);
-    return client.GetWithAllocatorAsync(key, reader.GetAllocator(),
-                                        call.MakeCallback<Result<ObjectInfo>>(convert));
+    return StartPrivateRead(client.GetCallRunner(), key, reader.GetBuffer(),
+                            call.MakeCallback<Result<Value>>(convert));
   };
 }
 
@@ -166,21 +172,19 @@ CallStarter PrepareGetMany(PythonCall& call, const Client& client,
                            const std::vector<std::string>& keys, const bool& is_typed) {
   auto& readers =
       call.CreateResource<std::vector<ValueReader>>(keys.size(), ValueReader(call, is_typed));
-  const auto convert = [&readers](const std::vector<Result<ObjectInfo>>& infos) {
+  const auto convert = [&readers](const std::vector<Result<Value>>& values) {
     py::list results;
-    for (size_t index = 0; index < infos.size(); ++index) {
+    for (size_t index = 0; index < values.size(); ++index) {
       results.append(
-          GetResultOrException([&] { return readers[index].ConvertOutcome(infos[index]); }));
+          GetResultOrException([&] { return readers[index].ConvertOutcome(values[index]); }));
     }
     return results;
   };
   return [&, convert] {
-    std::vector<GetEntry> entries(keys.size());
-    for (size_t index = 0; index < keys.size(); ++index) {
-      entries[index] = {keys[index], readers[index].GetAllocator()};
-    }
-    return client.GetManyWithAllocatorsAsync(
-        entries, call.MakeCallback<std::vector<Result<ObjectInfo>>>(convert));
+    std::vector<PrivateBuffer> buffers(keys.size());
+    std::ranges::transform(readers, buffers.begin(), &ValueReader::GetBuffer);
+    return StartPrivateReads(client.GetCallRunner(), keys, buffers,
+                             call.MakeCallback<std::vector<Result<Value>>>(convert));
   };
 }
 
@@ -288,31 +292,31 @@ class AcceptingReader {
         accept_value_(std::move(accept_value)) {}
 
   Call StartRead(Callback<Status> on_read) {
-    return client_.GetWithAllocatorAsync(
-        key_, reader_.GetAllocator(),
-        [this, on_read = std::move(on_read)](const Result<ObjectInfo>& info) {
-          if (!info.IsOk()) return on_read(info.GetStatus());
-          if (accept_value_.is_none()) {
-            unchecked_info_ = *info;
-            return on_read(Status());
-          }
-          call_.DelegateStep([this, info] { return AcceptValue(info); }, on_read);
-        });
+    return StartPrivateRead(client_.GetCallRunner(), key_, reader_.GetBuffer(),
+                            [this, on_read = std::move(on_read)](const Result<Value>& value) {
+                              if (!value.IsOk()) return on_read(value.GetStatus());
+                              if (accept_value_.is_none()) {
+                                unchecked_value_ = *value;
+                                return on_read(Status());
+                              }
+                              call_.DelegateStep([this, value] { return AcceptValue(value); },
+                                                 on_read);
+                            });
   }
 
   // Returns None once accept_value has returned true.
   py::object ConvertOutcome(LeaseOutcome outcome) const {
     if (exception_) std::rethrow_exception(exception_);
     std::unique_ptr<Lease> lease = GetValueOrRaise(std::move(outcome));
-    if (unchecked_info_) return reader_.ConvertOutcome(*unchecked_info_);
+    if (unchecked_value_) return reader_.ConvertOutcome(*unchecked_value_);
     return lease ? py::cast(std::make_unique<PythonLease>(client_, std::move(lease))) : py::none();
   }
 
  private:
-  Status AcceptValue(const Result<ObjectInfo>& info) {
+  Status AcceptValue(const Result<Value>& value) {
     try {
       RaiseIfError({});
-      if (py::bool_(accept_value_(*reader_.ConvertOutcome(info)))) return {};
+      if (py::bool_(accept_value_(*reader_.ConvertOutcome(value)))) return {};
       return {StatusCode::kCorrupt, "the value cannot be decoded"};
     } catch (const py::error_already_set&) {
       exception_ = std::current_exception();
@@ -325,7 +329,7 @@ class AcceptingReader {
   const std::string key_;
   const py::object accept_value_;
   ValueReader reader_{call_, /*is_typed=*/true};
-  std::optional<ObjectInfo> unchecked_info_;
+  std::optional<Value> unchecked_value_;
   std::exception_ptr exception_;
 };
 

@@ -4,6 +4,7 @@
 #include "client/listing/list_operation.h"
 #include "client/read/get_operation.h"
 #include "client/read/inspect_operation.h"
+#include "client/read/private_read_call.h"
 #include "client/read/range_read_call.h"
 #include "client/runtime/call_runner.h"
 #include "client/write/delete_prefix_operation.h"
@@ -83,8 +84,13 @@ Call Client::DeleteAsync(std::string_view key, Callback<Status> on_done) const {
 }
 
 Call Client::GetAsync(std::string_view key, Callback<Result<Value>> on_done) const {
-  return runner_->StartOperation<GetOperation>(ValidateKey(key), std::move(on_done),
-                                               std::string(key), GetOperation::PooledBuffer());
+  return StartPrivateRead(*runner_, key, {}, std::move(on_done));
+}
+
+Call StartPrivateRead(CallRunner& runner, std::string_view key, PrivateBuffer buffer,
+                      Callback<Result<Value>> on_done) {
+  return runner.StartOperation<GetOperation>(ValidateKey(key), std::move(on_done), std::string(key),
+                                             std::move(buffer));
 }
 
 Call Client::GetIntoAsync(std::string_view key, MutableByteSpan buffer,
@@ -100,10 +106,17 @@ Call Client::GetWithAllocatorAsync(std::string_view key, AsyncBufferAllocator al
 
 Call Client::GetManyAsync(std::span<const std::string> keys,
                           Callback<std::vector<Result<Value>>> on_done) const {
+  return StartPrivateReads(*runner_, keys, std::vector<PrivateBuffer>(keys.size()),
+                           std::move(on_done));
+}
+
+Call StartPrivateReads(CallRunner& runner, std::span<const std::string> keys,
+                       const std::vector<PrivateBuffer>& buffers,
+                       Callback<std::vector<Result<Value>>> on_done) {
   const auto start_call = [&](size_t index, Callback<Result<Value>> callback) {
-    return GetAsync(keys[index], std::move(callback));
+    return StartPrivateRead(runner, keys[index], buffers[index], std::move(callback));
   };
-  return StartBatch(*runner_, keys.size(), start_call, std::move(on_done));
+  return StartBatch(runner, keys.size(), start_call, std::move(on_done));
 }
 
 Call Client::GetManyWithAllocatorsAsync(std::span<const GetEntry> entries,

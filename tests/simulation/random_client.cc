@@ -116,11 +116,23 @@ void RandomClient::StartRead(bool transfers_value) {
   ranges_.clear();
   ReadOptions options;
   if (transfers_value) options = network_.DrawBoolean(0.25) ? DrawRanges() : MakeGetOptions(value_);
-  read_.emplace(client_.GetContext(), key_, std::move(options));
+  ResultOptions result_options;
+  if (client_.state.get_host_cache) {
+    result_options.is_buffer_private = network_.DrawBoolean(0.5);
+    if (network_.DrawBoolean(0.5))
+      result_options.accepts_mapping = [](const Record&) { return true; };
+  }
+  read_.emplace(client_.GetContext(), key_, std::move(options), std::move(result_options));
   read_->Start([=, this](const auto& outcome) { FinishRead(outcome, transfers_value); });
 }
 
 void RandomClient::FinishRead(const Result<ReadOutcome>& outcome, bool transfers_value) {
+  if (AsText(mapping_.bytes) != mapped_value_)
+    checker_.ReportViolation("changed_result", "a result changed after its get had returned");
+  if (read_->GetMapping()) {
+    mapping_ = *read_->GetMapping();
+    value_ = mapped_value_ = AsText(mapping_.bytes);
+  }
   read_.reset();
   call_.end_time = cluster_.GetElapsedTime();
   if (outcome.IsOk()) {

@@ -4,9 +4,9 @@
 #include <optional>
 #include <string>
 
+#include "client/host_cache/cached_read_operation.h"
 #include "client/lease/create_operation.h"
 #include "client/lease/lease_operations.h"
-#include "client/read/value_read_operation.h"
 #include "simulation/promise_checker.h"
 #include "simulation/scenario.h"
 
@@ -61,6 +61,10 @@ class RandomClient {
   int* filler_count_ = nullptr;
   Duration round_start_time_{0};
 
+  // A result that maps the host cache, and the bytes that it had when the get returned.
+  Buffer mapping_;
+  std::string mapped_value_;
+
   // The call in progress.
   std::string key_;
   bool is_stable_key_ = false;
@@ -72,7 +76,7 @@ class RandomClient {
   ChunkLedger::Snapshot chunks_at_start_;
   std::optional<LeaseGrant> lease_;
   Duration computation_start_time_{0};
-  std::optional<ValueReadOperation> read_;
+  std::optional<CachedReadOperation> read_;
   std::optional<WriteOperation> write_;
   std::optional<CreateOperation> creation_;
   std::optional<AcquireLeaseOperation> lease_acquisition_;

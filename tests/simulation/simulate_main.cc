@@ -21,6 +21,7 @@ struct Options {
   std::string log_level = "off";
   bool prints_counters = false;
   bool has_listings = false;
+  bool has_host_cache = false;
 };
 
 thread_local uint64_t current_seed = 0;
@@ -50,7 +51,8 @@ Status RunSeeds(const Options& options) {
          index < options.seed_count && failure_count < options.max_failure_count;
          index = next_index++) {
       current_seed = options.first_seed + index;
-      const SimulationResult result = RunSimulation(current_seed, options.has_listings);
+      const SimulationResult result =
+          RunSimulation(current_seed, options.has_listings, options.has_host_cache);
       const std::lock_guard lock(mutex);
       for (const auto& [name, count] : result.counters) counters[name] += count;
       ++counters["simulation.seed"];
@@ -93,6 +95,7 @@ int main(int argument_count, char** arguments) {
         .SetChoices({"off", "debug", "trace"});
     run.AddFlag("--counters", &options.prints_counters, "Print the event counters");
     run.AddFlag("--listings", &options.has_listings, "Add a client that lists keys");
+    run.AddFlag("--host-cache", &options.has_host_cache, "Let the clients share a host cache");
     run.SetAction([&] { return stripecache::RunSeeds(options); });
   });
 }

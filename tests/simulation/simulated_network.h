@@ -287,8 +287,9 @@ class SimulatedProcess final : public Environment {
     link_options_ = other.link_options_;
     incoming_link_ = other.incoming_link_;
     outgoing_link_ = other.outgoing_link_;
-    clock_offset_ = other.clock_offset_;
+    ShareClock(other);
   }
+  void ShareClock(const SimulatedProcess& other) { clock_offset_ = other.clock_offset_; }
   const SimulatedLink& GetIncomingLink() const { return *incoming_link_; }
   const SimulatedLink& GetOutgoingLink() const { return *outgoing_link_; }
   bool IsPaused() const { return is_paused_; }

@@ -4,6 +4,7 @@
 #include "simulation/random_client.h"
 #include "simulation/random_faults.h"
 #include "simulation/random_lister.h"
+#include "simulation/simulated_host_memory.h"
 
 namespace stripecache {
 namespace {
@@ -26,7 +27,7 @@ Duration GetConvergenceTimeout(const Scenario& scenario) {
 
 class Simulation {
  public:
-  Simulation(const Scenario& scenario, bool has_listings)
+  Simulation(const Scenario& scenario, bool has_listings, bool has_host_cache)
       : scenario_(scenario),
         cluster_(scenario_.cluster),
         network_(cluster_.GetNetwork()),
@@ -34,6 +35,7 @@ class Simulation {
         faults_(scenario_, cluster_, checker_) {
     cluster_.LogEvent("{}", FormatScenario(scenario_));
     for (int index = 0; index < scenario_.client_count; ++index) AddClient(index > 1);
+    if (has_host_cache) AddHostCache();
     if (has_listings) lister_.emplace(scenario_, cluster_, checker_);
   }
   ~Simulation() { network_.CrashAllProcesses(); }
@@ -73,6 +75,30 @@ class Simulation {
     for (uint64_t count = network_.DrawInteger(1, scenario_.max_thread_count); count > 0; --count) {
       clients_.emplace_back(scenario_, cluster_, checker_, client, is_read_only);
     }
+  }
+
+  // The cache holds 1 to 8 of the largest values.
+  void AddHostCache() {
+    const uint64_t unit_bytes = scenario_.max_value_bytes / 32 + 1;
+    const uint64_t unit_count = 32 << network_.DrawInteger(0, 3);
+    host_memory_ = std::make_shared<SimulatedHostMemory>(network_, unit_bytes, unit_count,
+                                                         network_.DrawBoolean(0.3) ? 0.05 : 0);
+    host_cache_.emplace(host_memory_, unit_bytes * unit_count);
+    for (SimulatedClient& client : cluster_.GetClients()) {
+      client.process.ShareClock(cluster_.GetClients().front().process);
+      client.state.get_host_cache = [this] { return &*host_cache_; };
+    }
+    ScheduleHostCacheFault(/*may_damage=*/network_.DrawBoolean(0.3));
+  }
+
+  void ScheduleHostCacheFault(bool may_damage) {
+    SimulatedProcess& process = cluster_.GetClients().front().process;
+    host_cache_timer_ = process.StartTimer(network_.DrawDuration(1ms, 2s), [=, this, &process] {
+      if (may_damage) host_memory_->DamageValues();
+      host_memory_->has_room = network_.DrawBoolean(0.95);
+      host_cache_->ReleaseMemory(process.GetTime());
+      ScheduleHostCacheFault(may_damage);
+    });
   }
 
   void WaitForClients() {
@@ -206,6 +232,9 @@ class Simulation {
   SimulatedNetwork& network_;
   PromiseChecker checker_;
   RandomFaults faults_;
+  std::shared_ptr<SimulatedHostMemory> host_memory_;
+  std::optional<HostCache> host_cache_;
+  Handle host_cache_timer_;
   std::deque<RandomClient> clients_;
   std::optional<RandomLister> lister_;
   int filler_count_ = 0;
@@ -214,12 +243,14 @@ class Simulation {
 
 }  // namespace
 
-SimulationResult RunSimulation(uint64_t seed, bool has_listings) {
+SimulationResult RunSimulation(uint64_t seed, bool has_listings, bool has_host_cache) {
   Scenario scenario = DrawScenario(seed);
   // A listing of one group sends no ListGroupsRequest.
   uint32_t& group_count = scenario.cluster.parameters.group_count;
   if (has_listings && group_count == 1) group_count = 4;
-  return Simulation(scenario, has_listings).RunRounds();
+  // More gets then overlap.
+  if (has_host_cache) scenario.max_thread_count = 6;
+  return Simulation(scenario, has_listings, has_host_cache).RunRounds();
 }
 
 }  // namespace stripecache

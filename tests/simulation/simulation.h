@@ -12,7 +12,9 @@ struct SimulationResult {
 };
 
 // Logs the faults and calls at spdlog's debug level, and every message at its trace level.
-// `has_listings` adds a RandomLister, and so changes the execution.
-SimulationResult RunSimulation(uint64_t seed, bool has_listings = false);
+// `has_listings` adds a RandomLister, and so changes the execution. So does `has_host_cache`,
+// with which the clients are processes of one host.
+SimulationResult RunSimulation(uint64_t seed, bool has_listings = false,
+                               bool has_host_cache = false);
 
 }  // namespace stripecache

@@ -31,10 +31,17 @@ ObjectInfo DescribeObject(const Record& record) {
 GetOperation::GetOperation(ClientContext context, std::string key, ReadOptions options)
     : CompositeOperation(context), key_(std::move(key)), options_(std::move(options)) {}
 
-GetOperation::GetOperation(ClientContext context, std::string key, PooledBuffer)
+GetOperation::GetOperation(ClientContext context, std::string key, PrivateBuffer buffer)
     : GetOperation(context, std::move(key), ReadOptions()) {
+  allocator_ = std::move(buffer.allocator);
+  result_options_.is_buffer_private = true;
+  result_options_.accepts_mapping = [uses_allocator =
+                                         std::move(buffer.uses_allocator)](const Record& record) {
+    return !uses_allocator || !uses_allocator(DescribeObject(record));
+  };
   options_.allocate_buffer = [this](const Record& record) -> Result<MutableByteSpan> {
     pooled_buffer_ = {};
+    if (!result_options_.accepts_mapping(record)) return RequestBuffer(record);
     ASSIGN_OR_RETURN(pooled_buffer_, AllocatePooledBuffer(GetValueSize(record)));
     return pooled_buffer_.bytes;
   };
@@ -63,7 +70,7 @@ void GetOperation::StartRead() {
   }
   if (options_.allocate_buffer && options_.reader_id == 0)
     options_.reader_id = CreateReaderId(context_);
-  read_.emplace(context_, key_, options_);
+  read_.emplace(context_, key_, options_, result_options_);
   read_->Start([this](const Result<ReadOutcome>& outcome) { HandleOutcome(outcome); });
 }
 
@@ -75,6 +82,11 @@ void GetOperation::HandleOutcome(const Result<ReadOutcome>& outcome) {
   const Record& record = outcome->record;
   if (!record.IsValue()) {
     return Finish(Status(StatusCode::kMiss, std::string(GetRecordKindName(record.kind))));
+  }
+  if (const std::optional<Buffer>& mapping = read_->GetMapping()) {
+    // The host keeps one copy of a shared value.
+    DiscardPooledPages(pooled_buffer_);
+    pooled_buffer_ = *mapping;
   }
   Value value{DescribeObject(record), pooled_buffer_.bytes, pooled_buffer_.owner};
   value.info.trace = outcome->trace;

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "client/read/value_read_operation.h"
+#include "client/host_cache/cached_read_operation.h"
 #include "client/runtime/composite_operation.h"
 #include "stripecache/client.h"
 
@@ -12,14 +12,19 @@ namespace stripecache {
 
 ObjectInfo DescribeObject(const Record& record);
 
+// Memory that only the library can write to until the get ends.
+struct PrivateBuffer {
+  // Returns whether a value goes to `allocator`. Null means never. Any other value is in the buffer
+  // pool or the host cache, which are the only sources of Value::bytes and Value::owner.
+  std::function<bool(const ObjectInfo&)> uses_allocator;
+  AsyncBufferAllocator allocator;
+};
+
 // Fails with kMiss, or like ReadOperation. Neither wait counts toward the timeout.
 class GetOperation final : public CompositeOperation<Result<Value>> {
  public:
-  // Selects the client's buffer pool, which is the only source of Value::bytes and Value::owner.
-  struct PooledBuffer {};
-
   GetOperation(ClientContext context, std::string key, ReadOptions options);
-  GetOperation(ClientContext context, std::string key, PooledBuffer);
+  GetOperation(ClientContext context, std::string key, PrivateBuffer buffer);
   GetOperation(ClientContext context, std::string key, AsyncBufferAllocator allocator);
 
   void Abort(const Status& cause) override { Finish(cause); }
@@ -38,6 +43,7 @@ class GetOperation final : public CompositeOperation<Result<Value>> {
 
   const std::string key_;
   ReadOptions options_;
+  ResultOptions result_options_;
   AsyncBufferAllocator allocator_;
   std::shared_ptr<Allocation> allocation_;
   // How long a read stays open without its buffer. It doubles each time, so that overwrites cannot
@@ -46,7 +52,7 @@ class GetOperation final : public CompositeOperation<Result<Value>> {
   Handle suspension_timer_;
   Buffer pooled_buffer_;
   std::optional<AdmissionQueue::Ticket> ticket_;
-  std::optional<ValueReadOperation> read_;
+  std::optional<CachedReadOperation> read_;
 };
 
 }  // namespace stripecache

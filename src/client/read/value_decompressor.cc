@@ -9,10 +9,11 @@ namespace stripecache {
 
 ValueDecompressor::ValueDecompressor(const ClientContext& context, uint64_t stored_bytes,
                                      uint64_t value_bytes, const std::vector<ValueRange>& ranges,
-                                     ScratchAllocator scratch_allocator)
+                                     ScratchAllocator scratch_allocator, PieceCallback on_piece)
     : environment_(context.environment),
       guard_(context.buffer_guard),
       scratch_allocator_(std::move(scratch_allocator)),
+      on_piece_(std::move(on_piece)),
       call_bytes_(context.GetCallBytes(value_bytes)),
       stored_bytes_(stored_bytes),
       value_bytes_(value_bytes),
@@ -85,24 +86,34 @@ void ValueDecompressor::CountBlockBytes(uint64_t offset, uint64_t end) {
 }
 
 void ValueDecompressor::StartReadyBlocks() {
-  const size_t block_count = ready_blocks_.size();
+  const auto blocks = std::make_shared<std::vector<size_t>>(std::exchange(ready_blocks_, {}));
   // A handoff to a worker takes as long as one block.
   if (remaining_block_count_ == 1) {
-    DecompressBlock(ready_blocks_.front());
-    remaining_block_count_ = 0;
-    return ReportCompletion();
+    DecompressBlock(blocks->front());
+    return ReportBlocks(*blocks);
   }
   const auto job = jobs_.emplace(jobs_.end());
   *job = environment_.StartTasks(
-      block_count, call_bytes_,
-      [this, blocks = std::exchange(ready_blocks_, {})](size_t index) {
-        DecompressBlock(blocks[index]);
-      },
-      [this, job, block_count] {
-        remaining_block_count_ -= block_count;
+      blocks->size(), call_bytes_,
+      [this, blocks](size_t index) { DecompressBlock((*blocks)[index]); },
+      [this, job, blocks] {
         jobs_.erase(job);
-        ReportCompletion();
+        ReportBlocks(*blocks);
       });
+}
+
+MutableByteSpan ValueDecompressor::GetEncodedBlock(size_t block_index) const {
+  return buffer_.bytes.subspan(blocks_[block_index].buffer_offset, index_->GetSize(block_index));
+}
+
+void ValueDecompressor::ReportBlocks(const std::vector<size_t>& block_indexes) {
+  for (const size_t index : block_indexes) {
+    if (!on_piece_ || corrupt_block_ != SIZE_MAX || lacks_memory_) break;
+    on_piece_({.offset = index * kCompressionBlockBytes,
+               .encoded = {GetEncodedBlock(index), buffer_.owner}});
+  }
+  remaining_block_count_ -= block_indexes.size();
+  ReportCompletion();
 }
 
 void ValueDecompressor::DecompressBlock(size_t block_index) try {
@@ -114,9 +125,7 @@ void ValueDecompressor::DecompressBlock(size_t block_index) try {
   MutableByteSpan block = outputs.front().destination;
   std::vector<std::byte> buffer(block.size() == size ? 0 : size);
   if (!buffer.empty()) block = buffer;
-  if (!BlockDecoder().DecodeBlock(
-          buffer_.bytes.subspan(blocks_[block_index].buffer_offset, index_->GetSize(block_index)),
-          block)) {
+  if (!BlockDecoder().DecodeBlock(GetEncodedBlock(block_index), block)) {
     corrupt_block_ = block_index;
     return;
   }

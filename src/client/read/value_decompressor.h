@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/read/read_operation.h"
+#include "client/read/value_piece.h"
 #include "compression/compressed_value.h"
 
 namespace stripecache {
@@ -15,9 +16,11 @@ namespace stripecache {
 // Destruction ends all access to the destinations.
 class ValueDecompressor {
  public:
-  // `ranges` are in the uncompressed value, and are truncated at its end.
+  // `ranges` are in the uncompressed value, and are truncated at its end. `on_piece` reports each
+  // decompressed block, and must not destroy the decompressor.
   ValueDecompressor(const ClientContext& context, uint64_t stored_bytes, uint64_t value_bytes,
-                    const std::vector<ValueRange>& ranges, ScratchAllocator scratch_allocator = {});
+                    const std::vector<ValueRange>& ranges, ScratchAllocator scratch_allocator = {},
+                    PieceCallback on_piece = nullptr);
 
   // Returns whether the ranges need at least half of the blocks.
   bool NeedsMostBlocks() const { return 2 * remaining_block_count_ >= blocks_.size(); }
@@ -48,11 +51,14 @@ class ValueDecompressor {
   void StartReadyBlocks();
   // Thread-safe.
   void DecompressBlock(size_t block_index);
+  MutableByteSpan GetEncodedBlock(size_t block_index) const;
+  void ReportBlocks(const std::vector<size_t>& block_indexes);
   void ReportCompletion();
 
   Environment& environment_;
   BufferGuard* const guard_;
   const ScratchAllocator scratch_allocator_;
+  const PieceCallback on_piece_;
   const uint64_t call_bytes_;
   const uint64_t stored_bytes_;
   const uint64_t value_bytes_;

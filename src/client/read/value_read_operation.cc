@@ -8,10 +8,20 @@ void ValueReadOperation::StartSteps() {
     options.allocate_buffer = [this](const Record& record) { return AllocateStoredBuffer(record); };
   if (options.select_ranges)
     options.select_ranges = [this](const Record& record) { return SelectStoredRanges(record); };
-  options.on_range_final = [this](uint64_t offset, uint64_t size, uint64_t /*block_checksum*/) {
-    if (decompressor_) decompressor_->AddStoredBytes(offset, size);
+  options.on_range_final = [this](uint64_t offset, uint64_t size, uint64_t block_checksum) {
+    if (decompressor_) return decompressor_->AddStoredBytes(offset, size);
+    if (on_piece_) on_piece_({offset, block_checksum});
   };
-  options.is_continued = [this] { return is_reading_index_; };
+  if (options.skips_transfer) {
+    options.skips_transfer = [this](const Record& record) {
+      decompressor_.reset();
+      is_reading_index_ = false;
+      return options_.skips_transfer(record);
+    };
+  }
+  options.is_continued = [this] {
+    return is_reading_index_ || (options_.is_continued && options_.is_continued());
+  };
   read_.emplace(context_, key_, std::move(options));
   read_->Start([this](Result<ReadOutcome> outcome) { HandleOutcome(std::move(outcome)); });
 }
@@ -38,7 +48,8 @@ Result<std::vector<ValueRange>> ValueReadOperation::SelectStoredRanges(const Rec
   CreateDecompressor(record, ranges);
   const ByteSpan index = context_.state.block_indexes.FindIndex(record.stripe.id);
   if (!index.empty()) return decompressor_->AllocateNeededBlocks(index);
-  const bool prefers_whole_value = decompressor_->NeedsMostBlocks() &&
+  // A reader of pieces already has all other blocks.
+  const bool prefers_whole_value = !on_piece_ && decompressor_->NeedsMostBlocks() &&
                                    options_.scratch_allocator.CanAllocate(record.stripe.size_bytes);
   // After an overwrite between the two reads, one read takes everything, so that overwrites cannot
   // starve it.
@@ -53,7 +64,7 @@ Result<std::vector<ValueRange>> ValueReadOperation::SelectStoredRanges(const Rec
 void ValueReadOperation::CreateDecompressor(const Record& record,
                                             const std::vector<ValueRange>& ranges) {
   decompressor_.emplace(context_, record.stripe.size_bytes, GetValueSize(record), ranges,
-                        options_.scratch_allocator);
+                        options_.scratch_allocator, on_piece_);
 }
 
 void ValueReadOperation::HandleOutcome(Result<ReadOutcome> outcome) {

@@ -11,15 +11,20 @@
 namespace stripecache {
 
 // Like ReadOperation, but the offsets and sizes in ReadOptions are those of the uncompressed value,
-// and on_range_final is not supported.
+// and `on_piece` replaces on_range_final. It requires ranges of whole blocks.
 class ValueReadOperation final : public CompositeOperation<Result<ReadOutcome>> {
  public:
-  ValueReadOperation(ClientContext context, std::string key, ReadOptions options = {})
-      : CompositeOperation(context), key_(std::move(key)), options_(std::move(options)) {}
+  ValueReadOperation(ClientContext context, std::string key, ReadOptions options = {},
+                     PieceCallback on_piece = nullptr)
+      : CompositeOperation(context),
+        key_(std::move(key)),
+        options_(std::move(options)),
+        on_piece_(std::move(on_piece)) {}
 
   void Abort(const Status& cause) override { FinishRead(cause); }
   bool IsClusterReplaced() const override { return is_cluster_replaced_; }
   void RetryAllocation();
+  uint64_t GetTransferredBytes() const { return read_ ? read_->GetTransferredBytes() : 0; }
 
  private:
   void StartSteps() override;
@@ -31,6 +36,7 @@ class ValueReadOperation final : public CompositeOperation<Result<ReadOutcome>> 
 
   const std::string key_;
   const ReadOptions options_;
+  const PieceCallback on_piece_;
   bool is_reading_index_ = false;  // If so, a second read fetches the blocks.
   bool has_read_index_ = false;
   bool is_cluster_replaced_ = false;

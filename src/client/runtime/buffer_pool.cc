@@ -145,6 +145,11 @@ size_t ComputeBufferCapacity(size_t size_bytes) {
   return std::max((size_bytes + alignment - 1) / alignment * alignment, alignment);
 }
 
+void DiscardPooledPages(const Buffer& buffer) {
+  if (buffer.capacity_bytes > kMaxIdleBytes)
+    madvise(buffer.owner.get(), buffer.capacity_bytes, MADV_DONTNEED);
+}
+
 void SetBufferPoolLimit(size_t limit_bytes) { GetFreeList().SetLimit(limit_bytes); }
 
 Result<Buffer> AllocatePooledBuffer(size_t size_bytes, bool may_be_larger) {

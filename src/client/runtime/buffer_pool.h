@@ -20,6 +20,8 @@ struct Buffer {
 // new memory costs as much as the transfer. Without `may_be_larger`, the capacity is that of a new
 // buffer.
 Result<Buffer> AllocatePooledBuffer(size_t size_bytes, bool may_be_larger = true);
+// Returns the memory of a large buffer to the system. Its contents are then unspecified.
+void DiscardPooledPages(const Buffer& buffer);
 // Returns the capacity of a new buffer. That of a reused one is up to twice as large.
 size_t ComputeBufferCapacity(size_t size_bytes);
 // Keeps buffers for reuse only while they and those in use together fit in `limit_bytes`, and

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "client/host_cache/process_host_cache.h"
 #include "net/loop/close_on_fork.h"
 
 namespace stripecache {
@@ -95,6 +96,7 @@ Result<std::unique_ptr<CallRunner::ProcessState>> CallRunner::CreateProcessState
   // The token may have been rotated since Create. After a failure the old one stays in use.
   Credentials credentials = credentials_;
   if (process_ != nullptr) std::ignore = credentials.ReloadFiles();
+  ASSIGN_OR_RETURN(auto get_host_cache, CreateHostCacheGetter());
   auto& registry = GetProcessInstance<RuntimeRegistry>();
   const std::lock_guard lock(registry.mutex);
   std::erase_if(registry.entries, [](const auto& entry) { return entry.second.runtime.expired(); });
@@ -133,6 +135,7 @@ Result<std::unique_ptr<CallRunner::ProcessState>> CallRunner::CreateProcessState
                                       tuning.share_link ? AttachHostTable() : nullptr),
         runtime);
     state->seeds = seeds;
+    state->get_host_cache = std::move(get_host_cache);
   }
   return std::make_unique<ProcessState>(ProcessState{std::move(runtime), std::move(state)});
 }

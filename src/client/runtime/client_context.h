@@ -25,7 +25,7 @@
 namespace stripecache {
 
 class ClientRuntime;
-class HostCache;
+struct HostCache;
 class VoterIndex;
 
 // Belongs to one Environment, and must not outlive it.

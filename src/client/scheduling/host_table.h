@@ -8,6 +8,8 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <optional>
+#include <string>
 #include <string_view>
 
 #include "common/time.h"
@@ -44,6 +46,9 @@ struct HostTable {
   LinkTable uplink;
   std::array<SlowNode, 256> slow_nodes;  // By address_hash.
 };
+
+// Returns STRIPECACHE_LINK, or else a name of the network namespace.
+std::optional<std::string> GetLinkName();
 
 // Returns the table of this user's processes in this network namespace, or of those with the same
 // STRIPECACHE_LINK if that is set. Returns null if the system offers no shared memory, or if other

@@ -1,0 +1,111 @@
+#include "client/host_cache/process_host_cache.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "client/host_cache/arena_memory.h"
+#include "client/host_cache/host_cache.h"
+#include "client/scheduling/host_table.h"
+#include "common/address_space.h"
+#include "common/memory_limit.h"
+#include "common/units.h"
+#include "net/loop/close_on_fork.h"
+#include "net/loop/worker_pool.h"
+
+namespace stripecache {
+namespace {
+
+constexpr const char* kSizeVariable = "STRIPECACHE_HOST_CACHE_SIZE";
+constexpr uint64_t kMaxDefaultBytes = 8 * kGiB;
+constexpr uint64_t kDefaultMemoryDivisor = 16;
+constexpr Duration kSweepInterval = 2s;
+// A lack of descriptors or threads may pass.
+constexpr Duration kAttachRetryInterval = 10s;
+
+// No loop runs in an idle process, so this needs a thread. One process of the host does each sweep.
+[[noreturn]] void ReleaseIdleMemory(const std::shared_ptr<HostMemory>& memory) {
+  HostCache cache(memory, 0);
+  HostCacheTables& tables = memory->GetLayout().tables;
+  while (true) {
+    std::this_thread::sleep_for(kSweepInterval);
+    const TimePoint now = std::chrono::steady_clock::now();
+    TimePoint previous_time = tables.sweep_time;
+    if (tables.end_unit_index > 0 &&
+        (previous_time <= now - kSweepInterval || previous_time > now + kSweepInterval) &&
+        tables.sweep_time.compare_exchange_strong(previous_time, now)) {
+      cache.ReleaseMemory(now);
+    }
+  }
+}
+
+Result<std::shared_ptr<HostMemory>> AttachMemory() {
+  // A process with few addresses needs them for its buffers and threads.
+  RETURN_IF_ERROR(CheckAddressSpace(kGiB));
+  const std::optional<std::string> link_name = GetLinkName();
+  struct stat process_namespace {};
+  if (!link_name || stat("/proc/thread-self/ns/pid", &process_namespace) != 0)
+    return MakeSystemError("inspect the namespaces of the process");
+  // Claims need one clock. A kernel without time namespaces leaves the number 0.
+  struct stat time_namespace {};
+  stat("/proc/thread-self/ns/time", &time_namespace);
+  // The first number is the version of the layout.
+  ASSIGN_OR_RETURN(auto memory,
+                   AttachArenaMemory(
+                       "/dev/shm", fmt::format("1/{}/{}/{}/{}", geteuid(), process_namespace.st_ino,
+                                               time_namespace.st_ino, *link_name)));
+  RETURN_IF_ERROR(StartLibraryThread("stripecache-gc", [memory] { ReleaseIdleMemory(memory); }));
+  return memory;
+}
+
+class ProcessHostCache {
+ public:
+  HostCache* GetCache(std::optional<uint64_t> limit_bytes) {
+    const std::lock_guard lock(mutex_);
+    if (memory_ == nullptr) {
+      const TimePoint now = std::chrono::steady_clock::now();
+      if (now < retry_time_) return nullptr;
+      retry_time_ = now + kAttachRetryInterval;
+      Result<std::shared_ptr<HostMemory>> memory = AttachMemory();
+      if (!memory.IsOk()) return nullptr;
+      memory_ = *std::move(memory);
+      default_bytes_ =
+          std::min(kMaxDefaultBytes, ReadHostMemoryLimit().size_bytes / kDefaultMemoryDivisor);
+    }
+    const uint64_t size_bytes = limit_bytes.value_or(default_bytes_);
+    return &caches_by_limit_.try_emplace(size_bytes, memory_, size_bytes).first->second;
+  }
+
+ private:
+  std::mutex mutex_;  // Guards the members below.
+  std::shared_ptr<HostMemory> memory_;
+  TimePoint retry_time_;
+  uint64_t default_bytes_ = 0;
+  std::map<uint64_t, HostCache> caches_by_limit_;
+};
+
+}  // namespace
+
+Result<std::function<HostCache*()>> CreateHostCacheGetter() {
+  std::optional<uint64_t> limit_bytes;
+  if (const char* text = secure_getenv(kSizeVariable); text != nullptr && *text != '\0') {
+    const Result<uint64_t> size_bytes = ParseSize(text);
+    if (!size_bytes.IsOk()) {
+      return MakeError(StatusCode::kInvalidArgument, "{}: {}", kSizeVariable,
+                       size_bytes.GetStatus().GetMessage());
+    }
+    limit_bytes = *size_bytes;
+  }
+  if (limit_bytes == 0) return std::function<HostCache*()>();
+  return std::function([limit_bytes, cache = static_cast<HostCache*>(nullptr)]() mutable {
+    if (cache == nullptr) cache = GetProcessInstance<ProcessHostCache>().GetCache(limit_bytes);
+    return cache;
+  });
+}
+
+}  // namespace stripecache
