@@ -1,6 +1,7 @@
 """The host cache with real processes. src/client/host_cache has the tests of its protocol."""
 
 import asyncio
+import mmap
 import os
 import pickle
 import resource
@@ -210,15 +211,22 @@ def test_memory_ends_with_the_last_process(cache, start_worker):
 
 
 @pytest.mark.parametrize("call", ["cache.get_object('array').tobytes()", "cache.get('array')"])
-def test_damaged_memory_is_bypassed(cache, start_worker, call):
+@pytest.mark.parametrize("uses_mapping", [False, True])
+def test_damaged_memory_is_bypassed(cache, start_worker, call, uses_mapping):
     worker = start_worker()
     cache_array(cache, worker)
     expected = worker.run_code(call)
-    with worker.find_memory().open("r+b", buffering=0) as file:
+    # A read of the file would make every later get verify its entry.
+    descriptor = os.open(worker.find_memory(), os.O_RDWR | (0 if uses_mapping else os.O_NOATIME))
+    with open(descriptor, "r+b", buffering=0) as file, mmap.mmap(descriptor, 128 << 20) as mapping:
         with pytest.raises(PermissionError):
             file.truncate(0)
-        start = file.read(64 << 20).index(expected[-100:])
-        os.pwrite(file.fileno(), bytes([expected[-100] ^ 1]), start)
+        offset = mapping.find(expected[-100:])
+        assert [worker.run_code(call) for _ in range(3)] == 3 * [expected]
+        if uses_mapping:
+            mapping[offset] ^= 1
+        else:
+            os.pwrite(descriptor, bytes([mapping[offset] ^ 1]), offset)
     assert [worker.run_code(call) for _ in range(3)] == 3 * [expected]
     assert worker.run_code("count('host_cache.damage')") == 1
 

@@ -19,7 +19,7 @@ Result<Buffer> SimulatedHostMemory::MapRange(uint64_t offset, uint64_t size_byte
   if (DrawFailure()) return Status(StatusCode::kSystemError, "no descriptor is free");
   const auto lock = locks_.emplace(locks_.end(), offset, offset + size_bytes);
   const auto release = [memory = shared_from_this(), lock](void*) { memory->locks_.erase(lock); };
-  return Buffer{GetBytes().subspan(offset, size_bytes), {this, release}, size_bytes};
+  return Buffer{MutableByteSpan(bytes_).subspan(offset, size_bytes), {this, release}, size_bytes};
 }
 
 bool SimulatedHostMemory::RunExclusively(uint64_t offset, uint64_t size_bytes,
@@ -33,7 +33,8 @@ bool SimulatedHostMemory::RunExclusively(uint64_t offset, uint64_t size_bytes,
 }
 
 void SimulatedHostMemory::DiscardPage(uint64_t offset) {
-  std::ranges::fill(GetBytes().subspan(offset, kUnitsPerPage * layout_.unit_bytes), std::byte{0});
+  std::ranges::fill(MutableByteSpan(bytes_).subspan(offset, kUnitsPerPage * layout_.unit_bytes),
+                    std::byte{0});
 }
 
 uint64_t SimulatedHostMemory::GetCommittedBytes() const {
@@ -41,8 +42,8 @@ uint64_t SimulatedHostMemory::GetCommittedBytes() const {
   return std::ranges::count_if(page_states_, is_used) * kUnitsPerPage * layout_.unit_bytes;
 }
 
-void SimulatedHostMemory::DamageValues() {
-  const uint64_t offset = network_.DrawInteger(0, bytes_.size() - 1);
+void SimulatedHostMemory::DamageByte(uint64_t offset) {
+  ++change_stamp_;
   RunExclusively(offset, 1, [&] { bytes_[offset] ^= std::byte{0xff}; });
 }
 

@@ -23,14 +23,14 @@ class SimulatedHostMemory final : public HostMemory,
   Result<Buffer> MapRange(uint64_t offset, uint64_t size_bytes, Access access) override;
   bool RunExclusively(uint64_t offset, uint64_t size_bytes,
                       absl::FunctionRef<void()> function) override;
+  uint64_t GetChangeStamp() override { return change_stamp_; }
   bool HasRoom(uint64_t /*size_bytes*/) override { return has_room && !DrawFailure(); }
   bool CommitPage(std::byte* /*address*/) override { return !DrawFailure(); }
   void DiscardPage(uint64_t offset) override;
 
-  MutableByteSpan GetBytes() { return bytes_; }
   uint64_t GetCommittedBytes() const;
-  // Inverts a random byte of the values, unless that is mapped.
-  void DamageValues();
+  // Inverts a byte of the values, unless that is mapped.
+  void DamageByte(uint64_t offset);
 
   bool has_room = true;
 
@@ -47,6 +47,7 @@ class SimulatedHostMemory final : public HostMemory,
   std::vector<std::atomic<PageState>> page_states_;
   std::vector<std::byte> bytes_;
   const Layout layout_;
+  uint64_t change_stamp_ = 1;
   std::list<std::pair<uint64_t, uint64_t>> locks_;  // The begin and end of each mapping.
 };
 

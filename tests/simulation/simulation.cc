@@ -94,7 +94,10 @@ class Simulation {
   void ScheduleHostCacheFault(bool may_damage) {
     SimulatedProcess& process = cluster_.GetClients().front().process;
     host_cache_timer_ = process.StartTimer(network_.DrawDuration(1ms, 2s), [=, this, &process] {
-      if (may_damage) host_memory_->DamageValues();
+      const HostMemory::Layout& layout = host_memory_->GetLayout();
+      if (may_damage)
+        host_memory_->DamageByte(
+            network_.DrawInteger(0, layout.unit_bytes * layout.headers.size() - 1));
       host_memory_->has_room = network_.DrawBoolean(0.95);
       host_cache_->ReleaseMemory(process.GetTime());
       ScheduleHostCacheFault(may_damage);

@@ -10,8 +10,8 @@
 namespace stripecache {
 namespace {
 
-constexpr int kAdvicePopulateWrite = 23;  // MADV_POPULATE_WRITE, from Linux 5.14.
-constexpr int kAdviceCollapse = 25;       // MADV_COLLAPSE, from Linux 6.1.
+constexpr int kAdvicePopulateRead = 22;  // MADV_POPULATE_READ, from Linux 5.14.
+constexpr int kAdviceCollapse = 25;      // MADV_COLLAPSE, from Linux 6.1.
 // Far below vm.max_map_count. Each also lengthens the file's list of locks, which the kernel scans.
 constexpr size_t kMaxPrivateMappingCount = 2048;
 
@@ -53,9 +53,9 @@ Result<std::byte*> MapAligned(int descriptor, uint64_t offset, uint64_t size_byt
   return start;
 }
 
-// Unlike a write, this reports a lack of memory instead of raising SIGBUS.
+// Unlike a fault, this reports a lack of memory instead of raising SIGBUS.
 bool PopulateMemory(std::byte* address, uint64_t size_bytes) {
-  return madvise(address, size_bytes, kAdvicePopulateWrite) == 0 || errno == EINVAL;
+  return madvise(address, size_bytes, kAdvicePopulateRead) == 0 || errno == EINVAL;
 }
 
 // A range lock belongs to an open file description, which a mapping keeps open. So it lasts exactly
@@ -102,6 +102,8 @@ class ArenaMemory final : public HostMemory {
     SetRangeLock(file->Get(), F_UNLCK, kValuesOffset + offset, size_bytes);
     return true;
   }
+
+  uint64_t GetChangeStamp() override { return membership_->GetChangeStamp(); }
 
   // The cache grows only while a margin remains above the level at which it empties itself.
   bool HasRoom(uint64_t size_bytes) override {

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "coding/checksum.h"
+#include "common/time.h"
 
 namespace stripecache {
 namespace {
@@ -22,6 +23,11 @@ constexpr int kMemberBitCount = 22 + kDescriptorBitCount;
 constexpr int kScopeBitCount = 20;
 constexpr int kMaxMemberAttemptCount = 32;
 constexpr int kMaxElectionAttemptCount = 64;
+
+// The file's access and modification times.
+constexpr std::array<timespec, 2> kInitialTimes = {{{.tv_sec = 1}, {.tv_sec = 2}}};
+// Before Linux 6.13, writes within one timer tick have the same modification time.
+constexpr Duration kTimestampResolution = 20ms;
 
 struct flock DescribeLock(int type, uint64_t offset, uint64_t size_bytes) {
   return {.l_type = static_cast<int16_t>(type),
@@ -112,7 +118,8 @@ class Rendezvous {
     const FileDescriptor memory(memfd_create(name_.c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING));
     if (!memory.IsValid() || fchmod(memory.Get(), S_IRUSR | S_IWUSR) != 0 ||
         ftruncate(memory.Get(), static_cast<off_t>(size_bytes_)) != 0 ||
-        fcntl(memory.Get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
+        fcntl(memory.Get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0 ||
+        futimens(memory.Get(), kInitialTimes.data()) != 0) {
       return MakeSystemError("create the file of the host cache");
     }
     FileDescriptor file(open(GetOwnPath(memory.Get()).c_str(), O_PATH | O_CLOEXEC));
@@ -154,6 +161,18 @@ ArenaMembership::ArenaMembership(FileDescriptor directory, FileDescriptor file,
       inode_number_(inode_number),
       path_(GetOwnPath(file_.Get())) {}
 
+// A write changes the modification time, unless it goes through a mapping. But members open the
+// file with O_NOATIME, so the access time shows whether anything else has ever mapped it.
+uint64_t ArenaMembership::GetChangeStamp() const {
+  struct stat status {};
+  if (fstat(file_.Get(), &status) != 0 || status.st_atim.tv_sec != kInitialTimes[0].tv_sec)
+    return 0;
+  const Duration time =
+      std::chrono::seconds(status.st_mtim.tv_sec) + Duration(status.st_mtim.tv_nsec);
+  return WallTime(time) + kTimestampResolution < std::chrono::system_clock::now() ? time.count()
+                                                                                  : 0;
+}
+
 Result<FileDescriptor> ArenaMembership::OpenFile() const {
   // The program may have changed its user, or closed the descriptor and reused its number.
   struct stat status {};
@@ -161,7 +180,7 @@ Result<FileDescriptor> ArenaMembership::OpenFile() const {
       status.st_uid != geteuid()) {
     return Status(StatusCode::kSystemError, "the process has lost its host cache");
   }
-  FileDescriptor file(open(path_.c_str(), O_RDWR | O_CLOEXEC));
+  FileDescriptor file(open(path_.c_str(), O_RDWR | O_NOATIME | O_CLOEXEC));
   if (!file.IsValid()) return MakeSystemError("open the file of the host cache");
   return file;
 }

@@ -24,6 +24,8 @@ class ArenaMembership {
 
   // Returns a new open file description, which has locks of its own.
   Result<FileDescriptor> OpenFile() const;
+  // See HostMemory::GetChangeStamp.
+  uint64_t GetChangeStamp() const;
 
  private:
   ArenaMembership(FileDescriptor directory, FileDescriptor file, uint64_t inode_number);

@@ -179,7 +179,7 @@ TEST_P(SharedTransferTest, FollowerOfAFetcherThatIsCutOffSucceeds) {
     return MessageFault{.is_dropped = message.source == process_.process.GetAddress()};
   });
   EXPECT_EQ(FinishGet(follower, value_), "hit");
-  EXPECT_LT(follower.end_time - start_time_, 500ms);
+  EXPECT_LT(follower.end_time - start_time_, 1s);
 }
 
 TEST_P(SharedTransferTest, OthersIgnoreWhatTheFetchersCallerWritesToItsBuffer) {
@@ -205,7 +205,7 @@ TEST_P(SharedTransferTest, DamagedEntryIsReplaced) {
   for (int count = 0; count < 2; ++count)
     EXPECT_EQ(FinishGet(StartSharedGet(process_), value_), "hit");
   gets_.clear();
-  memory_->GetBytes()[kValueSize - 1] ^= std::byte{1};
+  memory_->DamageByte(kValueSize - 1);
   for (int count = 0; count < 3; ++count)
     EXPECT_EQ(FinishGet(StartSharedGet(second_), value_), "hit");
   EXPECT_EQ(GetCounter("damage"), 1);

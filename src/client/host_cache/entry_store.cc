@@ -116,7 +116,7 @@ bool EntryStore::ClaimColdUnits(uint64_t unit_count, absl::FunctionRef<bool(Exte
   return is_claimed;
 }
 
-uint64_t EntryStore::CreateEntry(const EntryName& name, const PieceLayout& layout,
+uint64_t EntryStore::CreateEntry(const EntryName& name, const PieceLayout& layout, TimePoint now,
                                  TimePoint expiry_time, uint64_t random) {
   uint64_t id = 0;
   const auto claim_units = [&](Extent extent, bool may_evict) {
@@ -137,6 +137,8 @@ uint64_t EntryStore::CreateEntry(const EntryName& name, const PieceLayout& layou
       std::ranges::copy(name, header.name.begin());
       header.expiry_time = expiry_time;
       header.completion_time = TimePoint();
+      header.verification_time = now;
+      header.verified_stamp = memory_.GetChangeStamp();
       header.present_piece_count = 0;
       header.is_referenced = 0;
       id = random << 32 | (extent.count * kMaxUnitCount + extent.first);

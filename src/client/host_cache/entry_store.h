@@ -37,8 +37,8 @@ class EntryStore {
 
   // Returns the id of a new entry without pieces, or 0 if there is no room. `random` makes it
   // unique.
-  uint64_t CreateEntry(const EntryName& name, const PieceLayout& layout, TimePoint expiry_time,
-                       uint64_t random);
+  uint64_t CreateEntry(const EntryName& name, const PieceLayout& layout, TimePoint now,
+                       TimePoint expiry_time, uint64_t random);
   // Returns nothing unless entry `id` exists, has `name` and can be mapped.
   std::optional<PinnedEntry> PinEntry(uint64_t id, const EntryName& name, const PieceLayout& layout,
                                       HostMemory::Access access);

@@ -68,7 +68,11 @@ Status EntryWriter::CopyPiece(const ValuePiece& piece, Buffer& scratch) const tr
   }
   const uint64_t checksum =
       piece.checksum ? *piece.checksum : layout_.ComputeChecksum(index, bytes);
-  std::memcpy(layout_.GetPiece(entry_->mapping.bytes, index).data(), bytes.data(), bytes.size());
+  const MutableByteSpan destination = layout_.GetPiece(entry_->mapping.bytes, index);
+  // A read fault maps a page for writing too, and unlike a write fault keeps the change stamp.
+  for (const volatile std::byte* byte : {&destination.front(), &destination.back()})
+    std::ignore = std::byte{*byte};
+  std::memcpy(destination.data(), bytes.data(), bytes.size());
   if (entry_checksum.exchange(checksum) == 0) ++entry_->GetHeader().present_piece_count;
   return {};
 } catch (const std::bad_alloc&) {

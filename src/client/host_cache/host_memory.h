@@ -72,6 +72,9 @@ struct UnitHeader {
   std::array<std::atomic<uint64_t>, std::tuple_size_v<EntryName>> name;
   std::atomic<TimePoint> expiry_time;
   std::atomic<TimePoint> completion_time;  // Zero while the entry is incomplete.
+  // When a get last knew all pieces to be intact, and HostMemory::GetChangeStamp before that.
+  std::atomic<TimePoint> verification_time;
+  std::atomic<uint64_t> verified_stamp;
   std::atomic<uint32_t> present_piece_count;
   SharedFlag is_referenced;
   // The checksums of the entry's pieces continue through its units. 0 marks an absent piece.
@@ -105,6 +108,10 @@ class HostMemory {
   // Runs `function` under an exclusive lock on the range. Returns false if that is not free.
   virtual bool RunExclusively(uint64_t offset, uint64_t size_bytes,
                               absl::FunctionRef<void()> function) = 0;
+
+  // Returns a number that changes when anything but this library writes to the memory, or 0 if such
+  // a write could go unnoticed.
+  virtual uint64_t GetChangeStamp() = 0;
 
   // Returns whether `size_bytes` more would leave enough memory for the host's programs.
   virtual bool HasRoom(uint64_t size_bytes) = 0;

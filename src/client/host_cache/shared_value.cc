@@ -8,6 +8,9 @@
 namespace stripecache {
 namespace {
 
+// No stamp shows a memory error, so an entry that stays in use is verified this often.
+constexpr Duration kVerificationInterval = 60s;
+
 // A writer chooses the version and the stripe, so the hash must resist collisions.
 EntryName ComputeEntryName(ClusterId cluster_id, std::string_view key, const Record& record) {
   ByteWriter writer;
@@ -111,8 +114,9 @@ std::optional<PinnedEntry> SharedValue::OpenWritableEntry() {
   if (!entry || !IsUsable(*entry)) {
     entry.reset();
     cache_.entries.RemoveEntry(old_id);
-    entry = pin_entry(cache_.entries.CreateEntry(name_, layout_, GetExpiryTime(),
-                                                 context_.environment.GetRandom()));
+    entry =
+        pin_entry(cache_.entries.CreateEntry(name_, layout_, context_.environment.GetTime(),
+                                             GetExpiryTime(), context_.environment.GetRandom()));
   }
   if (entry) slot.entry_id = entry->id;
   return entry;
@@ -186,7 +190,15 @@ void SharedValue::CopyRanges(const std::vector<ValueRange>& ranges) {
 
 void SharedValue::VerifyPieces() {
   std::vector<EntryReader::Copy> copies;
-  if (reader_->GetEntry().GetHeader().completion_time.load() <= start_time_) {
+  const UnitHeader& header = reader_->GetEntry().GetHeader();
+  const uint64_t stamp = cache_.memory->GetChangeStamp();
+  const TimePoint now = context_.environment.GetTime();
+  const TimePoint verification_time = header.verification_time;
+  const bool is_unchanged = stamp != 0 && stamp == header.verified_stamp &&
+                            verification_time <= now &&
+                            verification_time > now - kVerificationInterval;
+  if (!is_unchanged && header.completion_time.load() <= start_time_) {
+    verified_stamp_ = stamp;
     copies.resize(GetPieceCount());
     for (size_t index = 0; index < copies.size(); ++index) copies[index].piece_index = index;
   }
@@ -204,6 +216,10 @@ void SharedValue::InvalidateEntry() {
 
 void SharedValue::RecordHit() {
   UnitHeader& header = reader_->GetEntry().GetHeader();
+  if (verified_stamp_ != 0) {
+    header.verified_stamp = verified_stamp_;
+    header.verification_time = start_time_;
+  }
   header.is_referenced = 1;
   header.expiry_time = GetExpiryTime();
   GetSlot().retention_time = GetExpiryTime();

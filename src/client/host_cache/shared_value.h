@@ -76,14 +76,14 @@ class SharedValue {
   void CopyNewPieces();
   // those that overlap `ranges`, with a copy;
   void CopyRanges(const std::vector<ValueRange>& ranges);
-  // or all, unless they were written after the get started.
+  // or all, unless they were written after the get started or are known to be unchanged.
   void VerifyPieces();
   // Returns whether the open entry has failed a check in any process. Requires that the value is
   // not busy.
   bool IsDamaged() const;
   // Keeps all later gets from using the entry.
   void InvalidateEntry();
-  // Delays the eviction and the expiry of the open entry.
+  // Requires that it is not damaged. Delays the eviction and the expiry of the open entry.
   void RecordHit();
 
  private:
@@ -107,6 +107,7 @@ class SharedValue {
   std::optional<MutableByteSpan> destination_;
   std::vector<uint64_t> own_checksums_;  // By piece. 0 if the destination lacks it.
   size_t own_piece_count_ = 0;
+  uint64_t verified_stamp_ = 0;  // Set by VerifyPieces.
   std::optional<EntryReader> reader_;
   std::optional<EntryWriter> writer_;
 };
