@@ -25,7 +25,7 @@ class SimulatedHostMemory final : public HostMemory,
                       absl::FunctionRef<void()> function) override;
   uint64_t GetChangeStamp() override { return change_stamp_; }
   bool HasRoom(uint64_t /*size_bytes*/) override { return has_room && !DrawFailure(); }
-  bool CommitPage(std::byte* /*address*/) override { return !DrawFailure(); }
+  bool CommitPages(uint64_t /*offset*/, uint64_t /*size_bytes*/) override { return !DrawFailure(); }
   void DiscardPage(uint64_t offset) override;
 
   uint64_t GetCommittedBytes() const;

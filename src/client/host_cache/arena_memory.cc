@@ -113,13 +113,20 @@ class ArenaMemory final : public HostMemory {
     });
   }
 
-  // /dev/shm has no huge pages by default, but a collapse needs no setting. It requires one present
-  // small page, and is four times faster than the faults of the others.
-  bool CommitPage(std::byte* address) override {
-    std::byte* page = address - reinterpret_cast<uintptr_t>(address) % kHugePageBytes;
-    return PopulateMemory(page, getpagesize()) &&
-           (madvise(page, kHugePageBytes, kAdviceCollapse) == 0 ||
-            PopulateMemory(page, kHugePageBytes));
+  // Shared memory has no huge pages by default, but a collapse needs no setting. It requires one
+  // present small page in each, and is five times faster than the faults of the others.
+  bool CommitPages(uint64_t offset, uint64_t size_bytes) override {
+    const Result<FileDescriptor> file = membership_->OpenFile();
+    if (!file.IsOk()) return false;
+    const Result<std::byte*> start = MapAligned(file->Get(), kValuesOffset + offset, size_bytes,
+                                                PROT_READ | PROT_WRITE, MAP_SHARED);
+    if (!start.IsOk()) return false;
+    for (uint64_t position = 0; position < size_bytes; position += kHugePageBytes)
+      PopulateMemory(*start + position, getpagesize());
+    const bool is_committed =
+        madvise(*start, size_bytes, kAdviceCollapse) == 0 || PopulateMemory(*start, size_bytes);
+    munmap(*start, size_bytes);
+    return is_committed;
   }
 
   void DiscardPage(uint64_t offset) override {

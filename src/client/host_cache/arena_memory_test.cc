@@ -24,7 +24,7 @@ class ArenaMemoryTest : public testing::Test {
 
   static void FillPage(HostMemory& memory, int value) {
     const Buffer mapping = *memory.MapRange(0, kSize, Access::kWrite);
-    ASSERT_TRUE(memory.CommitPage(mapping.bytes.data()));
+    ASSERT_TRUE(memory.CommitPages(0, kSize));
     std::ranges::fill(mapping.bytes, static_cast<std::byte>(value));
   }
 

@@ -286,7 +286,7 @@ TEST_F(HostCacheTest, CachedValueIsNotReturnedAfterAnOverwriteOrADelete) {
   const std::string value = CacheValue();
   ASSERT_TRUE(cluster_.RunOperation<WriteOperation>(client_, Write{kKey}).IsOk());
   EXPECT_EQ(FinishGet(StartGet(process_), value), "deleted");
-  cache_.ReleaseMemory(process_.process.GetTime());
+  cache_.ReleaseMemory(process_.process.GetTime() + 2s);
   EXPECT_EQ(memory_->GetCommittedBytes(), 0);
 }
 
@@ -344,6 +344,19 @@ TEST_F(HostCacheTest, MemoryPressureEmptiesTheCache) {
   memory_->has_room = false;
   cache_.ReleaseMemory(process_.process.GetTime());
   EXPECT_EQ(memory_->GetCommittedBytes(), 0);
+}
+
+TEST_F(HostCacheTest, RecurringFillsKeepSparePagesWithinTheLimit) {
+  cache_.request_spare_pages = [this] {
+    cache_.entries.CommitSparePages(HostCache::kSparePageCount);
+  };
+  CacheValue("a");
+  EXPECT_EQ(memory_->GetCommittedBytes(), 6 * kMiB);
+  CacheValue("b");
+  cache_.ReleaseMemory(process_.process.GetTime());
+  EXPECT_EQ(memory_->GetCommittedBytes(), kUnitBytes * kUnitCount);
+  cache_.ReleaseMemory(process_.process.GetTime() + 2s);
+  EXPECT_EQ(memory_->GetCommittedBytes(), 12 * kMiB);
 }
 
 TEST_F(HostCacheTest, EvictionKeepsTheValueThatIsRead) {

@@ -10,6 +10,9 @@ constexpr uint64_t kMaxEntryUnitCount = (uint64_t{1} << 32) / kMaxUnitCount;
 // Each attempt takes a few system calls, and fails if a result still maps the memory.
 constexpr int kMaxAttemptCount = 32;
 
+// Each call to HostMemory::CommitPages waits for a kernel thread on every busy core.
+constexpr uint64_t kMaxCommittedPageCount = 16;
+
 // An entry that fills a page starts at one, so that it is mapped in huge pages.
 uint64_t AlignUnitIndex(uint64_t index, uint64_t unit_count) {
   const uint64_t alignment = unit_count >= kUnitsPerPage ? kUnitsPerPage : 1;
@@ -125,9 +128,7 @@ uint64_t EntryStore::CreateEntry(const EntryName& name, const PieceLayout& layou
     RunExclusively(extent, [&] {
       if (!may_evict && std::ranges::any_of(unit_ids, [](uint64_t other) { return other != 0; }))
         return;
-      std::atomic<uint64_t>& end = layout_.tables.end_unit_index;
-      for (uint64_t old_end = end; old_end < extent.GetEnd();)
-        end.compare_exchange_weak(old_end, extent.GetEnd());
+      RaiseEndUnitIndex(extent.GetEnd());
       for (uint64_t index = extent.first; index < extent.GetEnd(); ++index) {
         ClearUnits(layout_.entry_ids[index]);
         for (auto& checksum : layout_.headers[index].checksums)
@@ -169,27 +170,53 @@ std::optional<PinnedEntry> EntryStore::PinEntry(uint64_t id, const EntryName& na
   return is_valid ? std::optional(std::move(entry)) : std::nullopt;
 }
 
-std::vector<std::byte*> EntryStore::ListAbsentPages(const PinnedEntry& entry) const {
-  std::vector<std::byte*> addresses;
-  const uint64_t first = GetExtent(entry.id).first;
-  for (uint64_t index = first; (index - first) * layout_.unit_bytes < entry.mapping.bytes.size();
-       index = (index / kUnitsPerPage + 1) * kUnitsPerPage) {
-    if (layout_.page_states[index / kUnitsPerPage] != PageState::kCommitted)
-      addresses.push_back(&entry.mapping.bytes[(index - first) * layout_.unit_bytes]);
-  }
-  return addresses;
+void EntryStore::RaiseEndUnitIndex(uint64_t end_index) {
+  std::atomic<uint64_t>& end = layout_.tables.end_unit_index;
+  for (uint64_t old_end = end; old_end < end_index;) end.compare_exchange_weak(old_end, end_index);
 }
 
-bool EntryStore::CommitPage(const PinnedEntry& entry, std::byte* address) {
-  const uint64_t index =
-      GetExtent(entry.id).first + (address - entry.mapping.bytes.data()) / layout_.unit_bytes;
-  // The mark comes first, so that the page is freed even if this process is killed in between.
-  std::atomic<PageState>& state = layout_.page_states[index / kUnitsPerPage];
-  PageState expected_state = PageState::kAbsent;
-  state.compare_exchange_strong(expected_state, PageState::kPartial);
-  if (!memory_.CommitPage(address)) return false;
-  state = PageState::kCommitted;
+bool EntryStore::IsPageFree(uint64_t page) const {
+  return std::ranges::all_of(layout_.entry_ids.subspan(page * kUnitsPerPage, kUnitsPerPage),
+                             [](uint64_t id) { return id == 0; });
+}
+
+void EntryStore::AddAbsentPage(std::vector<Extent>& runs, uint64_t page) const {
+  if (layout_.page_states[page] == PageState::kCommitted) return;
+  if (runs.empty() || runs.back().GetEnd() != page || runs.back().count == kMaxCommittedPageCount)
+    runs.push_back({page, 0});
+  ++runs.back().count;
+}
+
+std::vector<EntryStore::Extent> EntryStore::ListAbsentPages(const PinnedEntry& entry) const {
+  std::vector<Extent> runs;
+  const Extent extent = GetExtent(entry.id);
+  for (uint64_t page = extent.first / kUnitsPerPage; page * kUnitsPerPage < extent.GetEnd(); ++page)
+    AddAbsentPage(runs, page);
+  return runs;
+}
+
+bool EntryStore::CommitPages(Extent pages) {
+  const uint64_t page_bytes = kUnitsPerPage * layout_.unit_bytes;
+  const auto states = layout_.page_states.subspan(pages.first, pages.count);
+  // This mark comes first, so that the pages are freed even if the process is killed in between.
+  for (std::atomic<PageState>& state : states) state = PageState::kPartial;
+  if (!memory_.CommitPages(pages.first * page_bytes, pages.count * page_bytes)) return false;
+  for (std::atomic<PageState>& state : states) state = PageState::kCommitted;
   return true;
+}
+
+void EntryStore::CommitSparePages(uint64_t page_count) {
+  std::vector<Extent> runs;
+  for (uint64_t page = 0; page < unit_limit_ / kUnitsPerPage && page_count > 0; ++page) {
+    if (!IsPageFree(page)) continue;
+    AddAbsentPage(runs, page);
+    --page_count;
+  }
+  for (const Extent& pages : runs) {
+    const Extent units{pages.first * kUnitsPerPage, pages.count * kUnitsPerPage};
+    RaiseEndUnitIndex(units.GetEnd());
+    if (!HasRoom(units) || !CommitPages(pages)) return;
+  }
 }
 
 void EntryStore::RemoveEntry(uint64_t id) {
@@ -203,7 +230,8 @@ void EntryStore::InvalidateEntry(const PinnedEntry& entry) {
   entry.GetHeader().expiry_time = TimePoint();
 }
 
-void EntryStore::RemoveExpiredEntries(TimePoint now, TimePoint max_expiry_time) {
+void EntryStore::RemoveExpiredEntries(TimePoint now, TimePoint max_expiry_time,
+                                      uint64_t spare_page_count) {
   const uint64_t end = std::min(layout_.tables.end_unit_index.load(), layout_.entry_ids.size());
   for (uint64_t index = 0; index < end; ++index) {
     const uint64_t id = layout_.entry_ids[index];
@@ -221,12 +249,13 @@ void EntryStore::RemoveExpiredEntries(TimePoint now, TimePoint max_expiry_time) 
     }
   }
   for (uint64_t first = 0; first < end; first += kUnitsPerPage) {
-    const auto is_free = [&] {
-      return std::ranges::all_of(layout_.entry_ids.subspan(first, kUnitsPerPage),
-                                 [](uint64_t id) { return id == 0; });
-    };
+    const auto is_free = [&] { return IsPageFree(first / kUnitsPerPage); };
     std::atomic<PageState>& state = layout_.page_states[first / kUnitsPerPage];
     if (state == PageState::kAbsent || !is_free()) continue;
+    if (spare_page_count > 0) {
+      --spare_page_count;
+      continue;
+    }
     RunExclusively({first, kUnitsPerPage}, [&] {
       if (!is_free()) return;
       state = PageState::kPartial;

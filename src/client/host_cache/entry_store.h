@@ -26,6 +26,13 @@ struct PinnedEntry {
 // reusing any unit ends the entry. Thread-safe.
 class EntryStore {
  public:
+  struct Extent {
+    uint64_t first = 0;
+    uint64_t count = 0;
+
+    uint64_t GetEnd() const { return first + count; }
+  };
+
   // This process creates entries only in the first `limit_bytes`. `memory` must outlive the store.
   EntryStore(HostMemory& memory, uint64_t limit_bytes);
 
@@ -42,26 +49,21 @@ class EntryStore {
   // Returns nothing unless entry `id` exists, has `name` and can be mapped.
   std::optional<PinnedEntry> PinEntry(uint64_t id, const EntryName& name, const PieceLayout& layout,
                                       HostMemory::Access access);
-  // Returns the addresses in `entry` of the pages that CommitPage has yet to allocate.
-  std::vector<std::byte*> ListAbsentPages(const PinnedEntry& entry) const;
-  bool CommitPage(const PinnedEntry& entry, std::byte* address);
+  // Returns the runs of pages of `entry` that CommitPages has yet to allocate.
+  std::vector<Extent> ListAbsentPages(const PinnedEntry& entry) const;
+  bool CommitPages(Extent pages);
+  // Allocates the first `page_count` free pages, so that the next entries need not wait for theirs.
+  void CommitSparePages(uint64_t page_count);
 
   // Frees the entry unless it is pinned.
   void RemoveEntry(uint64_t id);
   // Keeps later gets from pinning the entry.
   static void InvalidateEntry(const PinnedEntry& entry);
   // Removes the entries that do not expire between `now` and `max_expiry_time`, and returns all
-  // free pages to the system.
-  void RemoveExpiredEntries(TimePoint now, TimePoint max_expiry_time);
+  // free pages but the first `spare_page_count` to the system.
+  void RemoveExpiredEntries(TimePoint now, TimePoint max_expiry_time, uint64_t spare_page_count);
 
  private:
-  struct Extent {
-    uint64_t first = 0;
-    uint64_t count = 0;
-
-    uint64_t GetEnd() const { return first + count; }
-  };
-
   // Returns an empty extent if `id` is out of range.
   Extent GetExtent(uint64_t id) const;
   uint64_t CountUnits(const PieceLayout& layout) const;
@@ -70,6 +72,9 @@ class EntryStore {
   bool RunExclusively(Extent extent, absl::FunctionRef<void()> function);
   void ClearUnits(uint64_t id);
   bool HasRoom(Extent extent);
+  bool IsPageFree(uint64_t page) const;
+  void AddAbsentPage(std::vector<Extent>& runs, uint64_t page) const;
+  void RaiseEndUnitIndex(uint64_t end_index);
   // Each calls `claim_units` for runs of `unit_count` units until it returns true.
   bool ClaimFreeUnits(uint64_t unit_count, absl::FunctionRef<bool(Extent)> claim_units);
   bool ClaimColdUnits(uint64_t unit_count, absl::FunctionRef<bool(Extent)> claim_units);

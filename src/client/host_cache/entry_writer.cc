@@ -11,14 +11,13 @@ namespace stripecache {
 
 void EntryWriter::SetEntry(PinnedEntry entry) {
   entry_ = std::move(entry);
-  std::vector<std::byte*> addresses = entries_.ListAbsentPages(*entry_);
-  if (addresses.empty()) return;
+  const std::vector<EntryStore::Extent> runs = entries_.ListAbsentPages(*entry_);
+  if (runs.empty()) return;
   is_busy_ = true;
-  const size_t page_count = addresses.size();
   job_ = context_.environment.StartTasks(
-      page_count, context_.GetCallBytes(source_.size()),
-      [this, addresses = std::move(addresses)](size_t index) {
-        if (!has_failed_ && !entries_.CommitPage(*entry_, addresses[index])) has_failed_ = true;
+      runs.size(), context_.GetCallBytes(source_.size()),
+      [this, runs](size_t index) {
+        if (!has_failed_ && !entries_.CommitPages(runs[index])) has_failed_ = true;
       },
       [this] { FinishJob(); });
 }

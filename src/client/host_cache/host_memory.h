@@ -51,6 +51,7 @@ struct VersionSlot {
   std::atomic<uint64_t> entry_id;
   std::atomic<TimePoint> read_time;
   std::atomic<uint32_t> read_count;
+  std::atomic<uint32_t> expired_claim_count;  // Of fetchers that turned out to be running.
   std::atomic<uint16_t> class_index;
   SharedFlag has_waiter;
 };
@@ -65,6 +66,7 @@ struct HostCacheTables {
   std::atomic<uint64_t> clock_hand;      // The unit at which eviction continues.
   std::atomic<uint64_t> end_unit_index;  // No unit from here on has been used.
   std::atomic<TimePoint> sweep_time;
+  std::atomic<TimePoint> fill_time;  // When a get last created an entry that no other was awaiting.
 };
 
 struct UnitHeader {
@@ -115,8 +117,8 @@ class HostMemory {
 
   // Returns whether `size_bytes` more would leave enough memory for the host's programs.
   virtual bool HasRoom(uint64_t size_bytes) = 0;
-  // Allocates the page that contains `address`, which is in a kWrite mapping.
-  virtual bool CommitPage(std::byte* address) = 0;
+  // Allocates whole pages, and keeps the contents that they have. May block for milliseconds.
+  virtual bool CommitPages(uint64_t offset, uint64_t size_bytes) = 0;
   // Frees the page at `offset`. Requires an exclusive lock on it.
   virtual void DiscardPage(uint64_t offset) = 0;
 };

@@ -4,10 +4,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <condition_variable>
 #include <cstdlib>
 #include <map>
 #include <mutex>
-#include <thread>
+#include <utility>
 
 #include "client/host_cache/arena_memory.h"
 #include "client/host_cache/host_cache.h"
@@ -28,22 +29,6 @@ constexpr Duration kSweepInterval = 2s;
 // A lack of descriptors or threads may pass.
 constexpr Duration kAttachRetryInterval = 10s;
 
-// No loop runs in an idle process, so this needs a thread. One process of the host does each sweep.
-[[noreturn]] void ReleaseIdleMemory(const std::shared_ptr<HostMemory>& memory) {
-  HostCache cache(memory, 0);
-  HostCacheTables& tables = memory->GetLayout().tables;
-  while (true) {
-    std::this_thread::sleep_for(kSweepInterval);
-    const TimePoint now = std::chrono::steady_clock::now();
-    TimePoint previous_time = tables.sweep_time;
-    if (tables.end_unit_index > 0 &&
-        (previous_time <= now - kSweepInterval || previous_time > now + kSweepInterval) &&
-        tables.sweep_time.compare_exchange_strong(previous_time, now)) {
-      cache.ReleaseMemory(now);
-    }
-  }
-}
-
 Result<std::shared_ptr<HostMemory>> AttachMemory() {
   // A process with few addresses needs them for its buffers and threads.
   RETURN_IF_ERROR(CheckAddressSpace(kGiB));
@@ -55,12 +40,9 @@ Result<std::shared_ptr<HostMemory>> AttachMemory() {
   struct stat time_namespace {};
   stat("/proc/thread-self/ns/time", &time_namespace);
   // The first number is the version of the layout.
-  ASSIGN_OR_RETURN(auto memory,
-                   AttachArenaMemory(
-                       "/dev/shm", fmt::format("1/{}/{}/{}/{}", geteuid(), process_namespace.st_ino,
-                                               time_namespace.st_ino, *link_name)));
-  RETURN_IF_ERROR(StartLibraryThread("stripecache-gc", [memory] { ReleaseIdleMemory(memory); }));
-  return memory;
+  return AttachArenaMemory("/dev/shm",
+                           fmt::format("1/{}/{}/{}/{}", geteuid(), process_namespace.st_ino,
+                                       time_namespace.st_ino, *link_name));
 }
 
 class ProcessHostCache {
@@ -72,17 +54,53 @@ class ProcessHostCache {
       if (now < retry_time_) return nullptr;
       retry_time_ = now + kAttachRetryInterval;
       Result<std::shared_ptr<HostMemory>> memory = AttachMemory();
-      if (!memory.IsOk()) return nullptr;
+      if (!memory.IsOk() ||
+          !StartLibraryThread("stripecache-gc", [this] { MaintainMemory(); }).IsOk())
+        return nullptr;
       memory_ = *std::move(memory);
       default_bytes_ =
           std::min(kMaxDefaultBytes, ReadHostMemoryLimit().size_bytes / kDefaultMemoryDivisor);
     }
     const uint64_t size_bytes = limit_bytes.value_or(default_bytes_);
-    return &caches_by_limit_.try_emplace(size_bytes, memory_, size_bytes).first->second;
+    const auto [element, is_new] = caches_by_limit_.try_emplace(size_bytes, memory_, size_bytes);
+    HostCache* cache = &element->second;
+    if (is_new) cache->request_spare_pages = [this, cache] { RequestSparePages(cache); };
+    return cache;
   }
 
  private:
+  void RequestSparePages(HostCache* cache) {
+    const std::lock_guard lock(mutex_);
+    growing_cache_ = cache;
+    has_request_.notify_one();
+  }
+
+  // No loop runs in an idle process, so this needs a thread. One process of the host does each
+  // sweep.
+  [[noreturn]] void MaintainMemory() {
+    std::unique_lock lock(mutex_);
+    HostCache cache(memory_, 0);
+    HostCacheTables& tables = memory_->GetLayout().tables;
+    while (true) {
+      has_request_.wait_for(lock, kSweepInterval, [this] { return growing_cache_ != nullptr; });
+      HostCache* growing_cache = std::exchange(growing_cache_, nullptr);
+      lock.unlock();
+      if (growing_cache != nullptr)
+        growing_cache->entries.CommitSparePages(HostCache::kSparePageCount);
+      const TimePoint now = std::chrono::steady_clock::now();
+      TimePoint previous_time = tables.sweep_time;
+      const bool is_due =
+          previous_time <= now - kSweepInterval || previous_time > now + kSweepInterval;
+      if (is_due && tables.end_unit_index > 0 &&
+          tables.sweep_time.compare_exchange_strong(previous_time, now))
+        cache.ReleaseMemory(now);
+      lock.lock();
+    }
+  }
+
   std::mutex mutex_;  // Guards the members below.
+  std::condition_variable has_request_;
+  HostCache* growing_cache_ = nullptr;
   std::shared_ptr<HostMemory> memory_;
   TimePoint retry_time_;
   uint64_t default_bytes_ = 0;

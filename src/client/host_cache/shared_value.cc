@@ -42,8 +42,14 @@ VersionSlot& SharedValue::GetSlot() const {
 bool SharedValue::AcquireClaim() {
   const TimePoint now = context_.environment.GetTime();
   VersionSlot& slot = GetSlot();
-  if (!claim_.Renew(now + kClaimDuration) && !claim_.TryAcquire(slot.claim, now, kClaimDuration))
-    return false;
+  // On a host that lacks cores, a running fetcher looks paused, and each takeover wastes bytes.
+  const Duration duration =
+      kClaimDuration * (1 << (2 * std::min(slot.expired_claim_count.load(), 2U)));
+  const bool had_claim = claim_.IsHeld();
+  if (!claim_.Renew(now + duration)) {
+    if (had_claim) ++slot.expired_claim_count;
+    if (!claim_.TryAcquire(slot.claim, now, duration)) return false;
+  }
   slot.retention_time = now;
   return true;
 }
@@ -117,6 +123,7 @@ std::optional<PinnedEntry> SharedValue::OpenWritableEntry() {
     entry =
         pin_entry(cache_.entries.CreateEntry(name_, layout_, context_.environment.GetTime(),
                                              GetExpiryTime(), context_.environment.GetRandom()));
+    if (slot.has_waiter == 0) cache_.RecordFill(context_.environment.GetTime());
   }
   if (entry) slot.entry_id = entry->id;
   return entry;
