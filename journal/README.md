@@ -62,6 +62,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Straggler policy](straggler-policy.md)
 - [Transfer scheduling](transfer-scheduling.md)
 - [One schedule for a host](host-schedule.md)
+- [One copy of each value for a host](host-cache.md)
 - [Set pipeline](set-pipeline.md)
 - [Slow and distant links](slow-and-distant-links.md)
 - [Transport](transport.md)

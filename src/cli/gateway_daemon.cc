@@ -6,9 +6,11 @@
 
 #include <atomic>
 #include <csignal>
+#include <cstdlib>
 
 #include "admin/token_file_reporter.h"
 #include "cli/memory_option.h"
+#include "client/host_cache/process_host_cache.h"
 #include "net/connection/socket.h"
 
 namespace stripecache {
@@ -17,6 +19,13 @@ namespace {
 constexpr Duration kReadinessTimeout = 2s;
 
 std::atomic<bool> is_stop_requested = false;
+
+// The host cache must fit beside the values in transit, which can grow faster than it shrinks.
+void SetDefaultHostCacheSize(uint64_t memory_bytes, const HostMemoryLimit& limit) {
+  const uint64_t spare_bytes = std::max(limit.GetRecommendedBytes(), memory_bytes) - memory_bytes;
+  setenv(kHostCacheSizeVariable, std::to_string(std::min(memory_bytes / 8, spare_bytes)).c_str(),
+         0);
+}
 
 // The gateway is ready while the cluster answers a read.
 MetricsSnapshot CollectGatewayMetrics(const GatewayContext& gateway, const Client& probe_client) {
@@ -52,7 +61,9 @@ Status RunGatewayDaemon(const GatewayDaemonOptions& options, const GatewayProtoc
                      options.gateway.memory_bytes, GatewayOptions::kMinMemoryBytes / kMiB);
   }
   InitializeDaemonProcess(options.daemon);
-  RETURN_IF_ERROR(ValidateMemoryOption(options.gateway.memory_bytes, ReadHostMemoryLimit()));
+  const HostMemoryLimit limit = ReadHostMemoryLimit();
+  RETURN_IF_ERROR(ValidateMemoryOption(options.gateway.memory_bytes, limit));
+  SetDefaultHostCacheSize(options.gateway.memory_bytes, limit);
   std::signal(SIGHUP, SIG_IGN);  // It reloads a node, whose program has the same name.
   // By default the threshold rises to 32 MiB, and each thread's arena keeps freed buffers below it.
   mallopt(M_MMAP_THRESHOLD, kMiB);

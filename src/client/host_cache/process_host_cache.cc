@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <utility>
 
 #include "client/host_cache/arena_memory.h"
@@ -22,7 +23,6 @@
 namespace stripecache {
 namespace {
 
-constexpr const char* kSizeVariable = "STRIPECACHE_HOST_CACHE_SIZE";
 constexpr uint64_t kMaxDefaultBytes = 8 * kGiB;
 constexpr uint64_t kDefaultMemoryDivisor = 16;
 constexpr Duration kSweepInterval = 2s;
@@ -111,10 +111,10 @@ class ProcessHostCache {
 
 Result<std::function<HostCache*()>> CreateHostCacheGetter() {
   std::optional<uint64_t> limit_bytes;
-  if (const char* text = secure_getenv(kSizeVariable); text != nullptr && *text != '\0') {
+  if (const char* text = secure_getenv(kHostCacheSizeVariable); text != nullptr && *text != '\0') {
     const Result<uint64_t> size_bytes = ParseSize(text);
     if (!size_bytes.IsOk()) {
-      return MakeError(StatusCode::kInvalidArgument, "{}: {}", kSizeVariable,
+      return MakeError(StatusCode::kInvalidArgument, "{}: {}", kHostCacheSizeVariable,
                        size_bytes.GetStatus().GetMessage());
     }
     limit_bytes = *size_bytes;
