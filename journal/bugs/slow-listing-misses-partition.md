@@ -6,4 +6,4 @@
 - **Why the client cannot fix it:** Those replies equal the ones for a dataset that never had the partition, however often the listing is repeated.
   Raising for one would raise for every dataset whose listing takes 2.5 s. The floors in the replies do not help, because a write of any other key raises them too.
   The nodes would have to keep tombstones for the slowest reader.
-- **Test:** `test_slow_listings_include_a_partition_that_is_replaced_twice`, expected to fail.
+- **Test:** `SlowListingKnownIssueTest`, expected to fail.
