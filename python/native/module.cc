@@ -364,11 +364,16 @@ CallStarter PrepareRelease(PythonCall& call, const PythonLease& self) {
 // Defines the blocking method `name`, and the asynchronous method start_`name`.
 template <typename Self, typename... Arguments>
 void DefineCall(py::class_<Self>& type, const std::string& name,
-                CallStarter (*prepare)(PythonCall&, const Self&, const Arguments&...)) {
-  type.def(name.c_str(), [prepare](const Self& self, const Arguments&... arguments) {
-    PythonCall call(GetValueOrRaise(self.GetCallRunner().GetRuntimeForWaiting()));
+                CallStarter (*prepare)(PythonCall&, const Self&, const Arguments&...),
+                LoopChoice choice = LoopChoice::kMainLoop) {
+  type.def(name.c_str(), [prepare, choice](const Self& self, const Arguments&... arguments) {
+    const auto loop = GetValueOrRaise(self.GetCallRunner().ChooseLoopForWaiting(choice));
+    PythonCall call(loop->runtime);
     const CallStarter start = prepare(call, self, arguments...);
-    RunWithoutGil([&] { call.GetWaiter().RunCall(start, RunSignalHandlers); });
+    RunWithoutGil([&] {
+      call.GetWaiter().RunCall([&] { return CallRunner::StartOnLoop(*loop, start); },
+                               RunSignalHandlers);
+    });
     RaiseIfError({});
     return call.GetResult();
   });
@@ -407,16 +412,16 @@ PYBIND11_MODULE(_native, module) {
   py::class_<Client> client(module, "Client");
   client.def(py::init(&CreateClient)).def("get_counters", &Client::GetCounters);
   DefineDatasetClasses(module, client);
-  DefineCall(client, "set", PrepareSet);
+  DefineCall(client, "set", PrepareSet, LoopChoice::kAnyLoop);
   DefineCall(client, "create", PrepareCreate);
   DefineCall(client, "set_many", PrepareSetMany);
-  DefineCall(client, "get", PrepareGet<false>);
-  DefineCall(client, "get_typed", PrepareGet<true>);
+  DefineCall(client, "get", PrepareGet<false>, LoopChoice::kAnyLoop);
+  DefineCall(client, "get_typed", PrepareGet<true>, LoopChoice::kAnyLoop);
   DefineCall(client, "get_many", PrepareGetMany);
-  DefineCall(client, "get_into", PrepareGetInto);
+  DefineCall(client, "get_into", PrepareGetInto, LoopChoice::kAnyLoop);
   DefineCall(client, "read_or_acquire_lease", PrepareReadOrAcquire);
-  DefineCall(client, "get_range", PrepareGetRange);
-  DefineCall(client, "get_ranges", PrepareGetRanges);
+  DefineCall(client, "get_range", PrepareGetRange, LoopChoice::kAnyLoop);
+  DefineCall(client, "get_ranges", PrepareGetRanges, LoopChoice::kAnyLoop);
   DefineCall(client, "stat", PrepareStat);
   DefineCall(client, "describe_token", PrepareDescribeToken);
   DefineCall(client, "delete", PrepareDelete);

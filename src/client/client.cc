@@ -6,10 +6,12 @@
 namespace stripecache {
 namespace {
 
-template <typename Outcome, typename Method, typename... Arguments>
+template <typename Outcome, LoopChoice kChoice = LoopChoice::kMainLoop, typename Method,
+          typename... Arguments>
 Outcome RunBlocking(const Client& client, Method method, const Arguments&... arguments) {
   return client.GetCallRunner().RunCall<Outcome>(
-      [&](const auto& on_done, CallWaiter&) { return (client.*method)(arguments..., on_done); });
+      [&](const auto& on_done, CallWaiter&) { return (client.*method)(arguments..., on_done); },
+      kChoice);
 }
 
 template <typename Outcome, typename Method, typename Entries>
@@ -32,7 +34,8 @@ Status Client::Set(std::string_view key, ByteSpan value, const SetOptions& optio
 
 Status Client::SetParts(std::string_view key, std::span<const ByteSpan> parts,
                         const SetOptions& options) const {
-  return RunBlocking<Status>(*this, &Client::SetPartsAsync, key, parts, options);
+  return RunBlocking<Status, LoopChoice::kAnyLoop>(*this, &Client::SetPartsAsync, key, parts,
+                                                   options);
 }
 
 std::vector<Status> Client::SetMany(std::span<const SetEntry> entries) const {
@@ -44,22 +47,25 @@ Status Client::Delete(std::string_view key) const {
 }
 
 Result<Value> Client::Get(std::string_view key) const {
-  return RunBlocking<Result<Value>>(*this, &Client::GetAsync, key);
+  return RunBlocking<Result<Value>, LoopChoice::kAnyLoop>(*this, &Client::GetAsync, key);
 }
 
 Result<ObjectInfo> Client::GetInto(std::string_view key, MutableByteSpan buffer) const {
-  return RunBlocking<Result<ObjectInfo>>(*this, &Client::GetIntoAsync, key, buffer);
+  return RunBlocking<Result<ObjectInfo>, LoopChoice::kAnyLoop>(*this, &Client::GetIntoAsync, key,
+                                                               buffer);
 }
 
 Result<ObjectInfo> Client::GetWithAllocator(std::string_view key,
                                             const BufferAllocator& allocator) const {
-  return runner_->RunCall<Result<ObjectInfo>>([&](const auto& on_done, CallWaiter& waiter) {
-    const auto delegate = [&](const ObjectInfo& info, BufferCallback provide_buffer) {
-      waiter.DelegateStep([&allocator, info] { return allocator(info); },
-                          std::move(provide_buffer));
-    };
-    return GetWithAllocatorAsync(key, delegate, on_done);
-  });
+  return runner_->RunCall<Result<ObjectInfo>>(
+      [&](const auto& on_done, CallWaiter& waiter) {
+        const auto delegate = [&](const ObjectInfo& info, BufferCallback provide_buffer) {
+          waiter.DelegateStep([&allocator, info] { return allocator(info); },
+                              std::move(provide_buffer));
+        };
+        return GetWithAllocatorAsync(key, delegate, on_done);
+      },
+      LoopChoice::kAnyLoop);
 }
 
 std::vector<Result<Value>> Client::GetMany(std::span<const std::string> keys) const {
@@ -68,7 +74,8 @@ std::vector<Result<Value>> Client::GetMany(std::span<const std::string> keys) co
 
 Result<ObjectInfo> Client::GetRanges(std::string_view key, std::span<const ValueRange> ranges,
                                      std::string_view version) const {
-  return RunBlocking<Result<ObjectInfo>>(*this, &Client::GetRangesAsync, key, ranges, version);
+  return RunBlocking<Result<ObjectInfo>, LoopChoice::kAnyLoop>(*this, &Client::GetRangesAsync, key,
+                                                               ranges, version);
 }
 
 Result<ObjectInfo> Client::Stat(std::string_view key) const {

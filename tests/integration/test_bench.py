@@ -54,6 +54,15 @@ def test_profile_with_faults_reports_the_documented_fields(tmp_path):
     assert list(tmp_path.iterdir()) == []
 
 
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="needs cores for a second loop")
+def test_threads_of_one_process_use_extra_loops_while_a_node_dies():
+    load = ["--profile=full-size", "--processes=1", "--threads=16", "--max-size=2MiB"]
+    times = ["--duration=2s", "--warm-up=0s", "--timeout=60s"]
+    report = run_bench("--nodes=8", *load, *times, "--logical-bytes=20MB", "--kill=1")
+    assert_every_call_succeeded(report)
+    assert report["counters"]["client.loop_added"] > 0
+
+
 @pytest.mark.parametrize("mode", [["--saturate"], ["--rate=50", "--clients=5", "--reconnect"]])
 def test_profile_on_an_existing_cluster(shared_cluster, mode):
     report = run_bench("--directory", shared_cluster.directory, *SMALL_LOAD, *mode)

@@ -172,9 +172,9 @@ class ClusterLease final : public Lease {
   void WaitForRelease(bool is_result_unstorable) {
     if (hold_ == nullptr) return;
     const std::shared_ptr<LeaseHold> hold = std::move(hold_);
-    auto runtime = runner_.GetRuntimeForWaiting();
-    if (!runtime.IsOk()) return hold->Release(is_result_unstorable, [] {});
-    CallWaiter waiter(*std::move(runtime));
+    const auto loop = runner_.ChooseLoopForWaiting(LoopChoice::kMainLoop);
+    if (!loop.IsOk()) return hold->Release(is_result_unstorable, [] {});
+    CallWaiter waiter((*loop)->runtime);
     hold->Release(is_result_unstorable, [&] { waiter.MarkDone(); });
     waiter.RunCall([] { return Call(); }, nullptr);
   }

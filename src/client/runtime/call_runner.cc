@@ -18,13 +18,15 @@ struct RuntimeRegistry {
   using Key = std::tuple<std::string, std::vector<std::string>, std::string, size_t, TlsOptions>;
   struct Entry {
     std::weak_ptr<ClientRuntime> runtime;
+    std::shared_ptr<ConnectionLimit> connection_limit;
     // By the text of the seeds, whose addresses can change, and whether they are all loopback.
-    std::map<std::pair<std::set<std::string>, bool>, std::weak_ptr<ClientState>> states_by_seeds;
+    std::map<std::pair<std::set<std::string>, bool>, std::weak_ptr<LoopPool>> pools_by_seeds;
   };
 
   // Half of the descriptors are left to the host program.
+  const size_t max_connection_count = sysconf(_SC_OPEN_MAX) / 2;
   const std::shared_ptr<ConnectionLimit> connection_limit =
-      CreateConnectionLimit(sysconf(_SC_OPEN_MAX) / 2);
+      CreateConnectionLimit(max_connection_count);
   std::mutex mutex;
   std::map<Key, Entry> entries;  // Guarded by `mutex`.
 };
@@ -36,18 +38,6 @@ Result<NameResolver> ResolveSeeds(const ClientOptions& options) {
   ASSIGN_OR_RETURN(NameResolver seeds, NameResolver::Create(options.address));
   seeds.WaitForAddress(std::min(kMaxLookupDelay, options.timeout / 4));
   return seeds;
-}
-
-// The state owns timers and calls, so only the driver of the loop may destroy it.
-std::shared_ptr<ClientState> AttachState(std::unique_ptr<ClientState> state,
-                                         const std::shared_ptr<ClientRuntime>& runtime) {
-  state->runtime = runtime;
-  return {state.release(), [owner = runtime](const ClientState* released) mutable {
-            const std::shared_ptr<ClientRuntime> driver = std::move(owner);
-            if (!driver->ClaimLoop()) return driver->Post([released] { delete released; });
-            delete released;
-            driver->ReleaseLoop();
-          }};
 }
 
 }  // namespace
@@ -106,63 +96,71 @@ Result<std::unique_ptr<CallRunner::ProcessState>> CallRunner::CreateProcessState
           ? registry.entries[{options_.token_file, credentials.GetPresentedTokens(),
                               options_.tuning, options_.max_connection_count, options_.tls}]
           : private_entry;
+  const size_t limit = options_.max_connection_count;
+  if (entry.runtime.expired())
+    entry.connection_limit = limit > 0 ? CreateConnectionLimit(limit) : registry.connection_limit;
+  const EventLoopOptions loop_options{.credentials = std::move(credentials),
+                                      .connection_limit = entry.connection_limit,
+                                      .use_transfer_threads = tuning_.use_transfer_threads};
   std::shared_ptr<ClientRuntime> runtime = entry.runtime.lock();
   if (runtime == nullptr) {
-    const size_t limit = options_.max_connection_count;
-    ASSIGN_OR_RETURN(auto loop,
-                     EventLoop::Create({.credentials = std::move(credentials),
-                                        .connection_limit = limit > 0 ? CreateConnectionLimit(limit)
-                                                                      : registry.connection_limit,
-                                        .use_transfer_threads = tuning_.use_transfer_threads}));
+    ASSIGN_OR_RETURN(auto loop, EventLoop::Create(loop_options));
     entry.runtime = runtime = std::make_shared<ClientRuntime>(std::move(loop));
   }
   std::set<std::string> names;
   for (const NameLookup& lookup : seeds.GetLookups()) names.insert(lookup.name.text);
   const std::vector<Address> addresses = seeds.GetAddresses();
   const bool is_local = !addresses.empty() && std::ranges::all_of(addresses, IsLoopbackAddress);
-  std::erase_if(entry.states_by_seeds, [](const auto& other) { return other.second.expired(); });
-  std::weak_ptr<ClientState>& shared_state = entry.states_by_seeds[{std::move(names), is_local}];
-  std::shared_ptr<ClientState> state = shared_state.lock();
-  if (state == nullptr) {
+  std::erase_if(entry.pools_by_seeds, [](const auto& other) { return other.second.expired(); });
+  std::weak_ptr<LoopPool>& shared_loops = entry.pools_by_seeds[{std::move(names), is_local}];
+  std::shared_ptr<LoopPool> loops = shared_loops.lock();
+  if (loops == nullptr) {
     ClientTuning tuning = tuning_;
     // No link leads to a cluster on this host, so its window only bounds the bytes in the sockets.
     if (is_local) {
       tuning.share_link = false;
       if (!tuning.fixed_window_bytes) tuning.fixed_window_bytes = 256 * kMiB;
     }
-    shared_state = state = AttachState(
+    auto state =
         std::make_unique<ClientState>(runtime->GetLoop(), addresses, options_.timeout, tuning,
-                                      tuning.share_link ? AttachHostTable() : nullptr),
-        runtime);
+                                      tuning.share_link ? AttachHostTable() : nullptr);
     state->seeds = seeds;
     state->get_host_cache = std::move(get_host_cache);
+    shared_loops = loops = std::make_shared<LoopPool>(
+        ClientLoop::Create(std::move(runtime), std::move(state)), loop_options,
+        LoopPool::ChooseLimits(is_local, limit > 0 ? limit : registry.max_connection_count));
   }
-  return std::make_unique<ProcessState>(ProcessState{std::move(runtime), std::move(state)});
+  return std::make_unique<ProcessState>(std::move(loops));
 }
 
 void CallRunner::PostCallback(std::function<void()> callback) {
   const Result<const ProcessState*> process = GetProcessState();
-  if (!process.IsOk() || !(*process)->runtime->EnsureDriver().IsOk()) return callback();
-  (*process)->runtime->Post(std::move(callback));
+  if (!process.IsOk() || !(*process)->main_loop.runtime->EnsureDriver().IsOk()) return callback();
+  (*process)->main_loop.runtime->Post(std::move(callback));
 }
 
-Result<std::shared_ptr<ClientRuntime>> CallRunner::GetRuntimeForWaiting() {
+Result<std::shared_ptr<const ClientLoop>> CallRunner::ChooseLoopForWaiting(LoopChoice choice) {
   ASSIGN_OR_RETURN(const ProcessState* process, GetProcessState());
-  if (!process->runtime->IsInCallback()) return process->runtime;
-  return Status(StatusCode::kInvalidArgument,
-                "a callback cannot make a blocking call; use the asynchronous method");
+  if (process->main_loop.runtime->IsInCallback()) {
+    return Status(StatusCode::kInvalidArgument,
+                  "a callback cannot make a blocking call; use the asynchronous method");
+  }
+  if (choice == LoopChoice::kAnyLoop && tuning_.use_transfer_threads &&
+      *process->is_cluster_verified)
+    return process->loops->AssignCall();
+  return std::shared_ptr<const ClientLoop>(process->loops, &process->main_loop);
 }
 
 WallTime CallRunner::GetCorrectedWallTime() {
   const Result<const ProcessState*> process = GetProcessState();
   const WallTime now = std::chrono::system_clock::now();
-  return process.IsOk() ? now - (*process)->state->clock_skew.load() : now;
+  return process.IsOk() ? now - (*process)->main_loop.state->clock_skew.load() : now;
 }
 
 std::map<std::string, uint64_t> CallRunner::GetCounters() {
   const Result<const ProcessState*> process = GetProcessState();
   if (!process.IsOk()) return {};
-  std::map<std::string, uint64_t> counters = (*process)->runtime->GetLoop().GetCounters();
+  std::map<std::string, uint64_t> counters = (*process)->loops->GetCounters();
   for (const auto& [name, count] : (*process)->initial_counters) counters[name] -= count;
   return counters;
 }

@@ -1,6 +1,8 @@
 // Runs the operations of one Client as calls on the runtime of the current process.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <atomic>
 #include <map>
 #include <memory>
@@ -9,14 +11,16 @@
 #include <utility>
 
 #include "client/runtime/call_waiter.h"
-#include "client/runtime/client_context.h"
-#include "client/runtime/client_runtime.h"
+#include "client/runtime/loop_pool.h"
 #include "stripecache/client.h"
 
 namespace stripecache {
 
+// kAnyLoop requires that the call is one operation, whose callback starts no other.
+enum class LoopChoice : uint8_t { kMainLoop, kAnyLoop };
+
 // Thread-safe. Clients with the same credential share a runtime, and those that also have the same
-// seeds, as text, share a ClientState. A forked child starts with new ones.
+// seeds, as text, share a LoopPool. A forked child starts with new ones.
 class CallRunner {
  public:
   static Result<std::shared_ptr<CallRunner>> Create(ClientOptions options);
@@ -42,32 +46,45 @@ class CallRunner {
 
   // Calls `start(on_done, waiter)`, which returns a Call, and waits for the outcome.
   template <typename Outcome, typename Start>
-  Outcome RunCall(const Start& start) {
-    ASSIGN_OR_RETURN(auto runtime, GetRuntimeForWaiting());
-    CallWaiter waiter(std::move(runtime));
+  Outcome RunCall(const Start& start, LoopChoice choice = LoopChoice::kMainLoop) {
+    ASSIGN_OR_RETURN(const auto loop, ChooseLoopForWaiting(choice));
+    CallWaiter waiter(loop->runtime);
     std::optional<Outcome> outcome;
     const auto on_done = [&](Outcome result) {
       outcome = std::move(result);
       waiter.MarkDone();
     };
-    waiter.RunCall([&] { return start(on_done, waiter); }, options_.is_interrupted);
+    waiter.RunCall([&] { return StartOnLoop(*loop, [&] { return start(on_done, waiter); }); },
+                   options_.is_interrupted);
     return *std::move(outcome);
+  }
+
+  // Runs the operations that `start` starts on this thread on `loop`, instead of the main loop.
+  template <typename Start>
+  static Call StartOnLoop(const ClientLoop& loop, const Start& start) {
+    assigned_loop_ = &loop;
+    const absl::Cleanup reset = [] { assigned_loop_ = nullptr; };
+    return start();
   }
 
   // Runs `callback` as that of a call which has nothing to do.
   void PostCallback(std::function<void()> callback);
-  // Fails with kInvalidArgument in a callback, where waiting would stop the loop forever.
-  Result<std::shared_ptr<ClientRuntime>> GetRuntimeForWaiting();
+  // Keep the result until the call ends. Fails with kInvalidArgument in a callback, where waiting
+  // would stop the loop forever.
+  Result<std::shared_ptr<const ClientLoop>> ChooseLoopForWaiting(LoopChoice choice);
   std::map<std::string, uint64_t> GetCounters();
   // Returns the creation time of a value that is set now.
   WallTime GetCorrectedWallTime();
 
  private:
   struct ProcessState {
-    std::shared_ptr<ClientRuntime> runtime;
-    std::shared_ptr<ClientState> state;
-    uint64_t client_number = state->seed_verifier.RegisterClient();
-    std::map<std::string, uint64_t> initial_counters = runtime->GetLoop().GetCounters();
+    std::shared_ptr<LoopPool> loops;
+    const ClientLoop& main_loop = loops->GetMainLoop();
+    uint64_t client_number = main_loop.state->seed_verifier.RegisterClient();
+    // Whether a call of this client has succeeded on the main loop, which shows that SeedVerifier
+    // admits it, and no call has failed since.
+    std::shared_ptr<std::atomic<bool>> is_cluster_verified = std::make_shared<std::atomic<bool>>();
+    std::map<std::string, uint64_t> initial_counters = loops->GetCounters();
     uint64_t fork_count = EventLoop::GetForkCount();
   };
   template <typename OperationType>
@@ -79,6 +96,7 @@ class CallRunner {
   Result<std::unique_ptr<ProcessState>> CreateProcessState(const NameResolver& seeds) const;
 
   static inline thread_local uint32_t batch_index_ = 0;
+  static inline thread_local const ClientLoop* assigned_loop_ = nullptr;
 
   const ClientOptions options_;
   const ClientTuning tuning_;
@@ -104,7 +122,11 @@ struct CallRunner::OperationCall : std::enable_shared_from_this<OperationCall<Op
         outcome.GetCode() != StatusCode::kOutcomeUnknown) {
       return Start();
     }
+    if (is_on_main_loop) loops->UpdateExtraLoops();
+    const bool is_answered = outcome.IsOk() || outcome.GetCode() == StatusCode::kMiss;
+    if (is_on_main_loop || !is_answered) *is_cluster_verified = is_answered;
     operation = nullptr;
+    loops = nullptr;
     create_operation = nullptr;
     std::exchange(on_done, nullptr)(std::move(outcome));
     retention = nullptr;
@@ -117,6 +139,9 @@ struct CallRunner::OperationCall : std::enable_shared_from_this<OperationCall<Op
   BufferGuard buffer_guard;
   std::shared_ptr<ClientRuntime> runtime;
   std::shared_ptr<void> retention;
+  std::shared_ptr<LoopPool> loops;
+  bool is_on_main_loop = true;
+  std::shared_ptr<std::atomic<bool>> is_cluster_verified;
   std::function<std::unique_ptr<OperationType>()> create_operation;
   Callback<Outcome> on_done;
   std::unique_ptr<OperationType> operation;
@@ -127,23 +152,30 @@ Call CallRunner::StartOperation(Status validation,
                                 Callback<typename OperationType::Outcome> on_done,
                                 Arguments... arguments) {
   const Result<const ProcessState*> process = GetProcessState();
-  if (Status status = process.IsOk() ? (*process)->runtime->EnsureDriver() : process.GetStatus();
-      !status.IsOk()) {
+  if (!process.IsOk()) {
+    on_done(process.GetStatus());
+    return {};
+  }
+  const ClientLoop& loop = assigned_loop_ != nullptr ? *assigned_loop_ : (*process)->main_loop;
+  ClientRuntime& runtime = *loop.runtime;
+  if (Status status = runtime.EnsureDriver(); !status.IsOk()) {
     on_done(std::move(status));
     return {};
   }
-  ClientRuntime& runtime = *(*process)->runtime;
   if (!validation.IsOk()) {
     runtime.Post(std::bind_front(std::move(on_done), std::move(validation)));
     return {};
   }
   auto call = std::make_shared<OperationCall<OperationType>>();
-  call->runtime = (*process)->runtime;
+  call->runtime = loop.runtime;
+  call->loops = (*process)->loops;
+  call->is_on_main_loop = loop.state == (*process)->main_loop.state;
+  call->is_cluster_verified = (*process)->is_cluster_verified;
   call->retention = runtime.RetainLoop();
   call->on_done = std::move(on_done);
-  call->create_operation = [&runtime, state = (*process)->state, timeout = options_.timeout,
+  call->create_operation = [&runtime, state = loop.state, timeout = options_.timeout,
                             guard = &call->buffer_guard, batch_index = batch_index_,
-                            client_number = (*process)->client_number,
+                            client_number = call->is_on_main_loop ? (*process)->client_number : 0,
                             ... arguments = std::move(arguments)] {
     return std::make_unique<OperationType>(
         ClientContext{runtime.GetLoop(), *state, timeout, guard, batch_index, client_number},

@@ -23,6 +23,7 @@ class ClusterView {
   ConfigurationPointer GetConfiguration(GroupIndex group) const;
   // Returns the address of `member` if the map does not list its incarnation.
   std::string GetNodeId(const Member& member) const;
+  size_t GetNodeCount() const { return nodes_.size(); }
   const std::vector<Address>& GetControllers() const { return controllers_; }
   // Returns the controllers and a few nodes that `random` selects, or nothing without a map.
   std::vector<Address> SampleMapSources(uint64_t random) const;

@@ -47,6 +47,7 @@ class LoopSchedulerTest : public LoopbackTest {
 
   void SetUp() override {
     if (GetUsableCoreCount() < 2) GTEST_SKIP() << "requires I/O threads";
+    first_server = std::make_unique<EchoServer>();
     StartClient({.use_transfer_threads = true});
   }
 
@@ -71,7 +72,7 @@ class LoopSchedulerTest : public LoopbackTest {
         });
   }
 
-  std::optional<EchoServer> first_server{std::in_place};
+  std::unique_ptr<EchoServer> first_server;
   std::string expected;
   std::shared_ptr<SuspendingSink> sink;
   const std::function<bool()> is_suspended = [this] { return sink->is_suspended.load(); };
