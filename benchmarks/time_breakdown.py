@@ -18,7 +18,17 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-PHASES = ("start_delay", "record", "link", "reply", "payload", "decode", "quorum", "check")
+PHASES = (
+    "start_delay",
+    "record",
+    "link",
+    "reply",
+    "payload",
+    "decode",
+    "quorum",
+    "host_cache",
+    "check",
+)
 CPU_SHARES = ("computing", "system calls", "kernel and other programs", "stolen", "idle")
 
 
@@ -41,7 +51,7 @@ def read_rows(path: Path) -> list[dict[str, str]]:
 
 def parse_get(host: str, row: dict[str, str]) -> Get:
     total_ms = sum(int(row[f"{part}_us"]) for part in ("start_delay", "call", "check")) / 1e3
-    phase_ms = {phase: int(row[f"{phase}_us"]) / 1e3 for phase in PHASES}
+    phase_ms = {phase: int(row.get(f"{phase}_us", 0)) / 1e3 for phase in PHASES}
     phase_ms["other"] = total_ms - sum(phase_ms.values())
     return Get(
         host,

@@ -123,6 +123,8 @@ void AddWorkloadOptions(Command& command, WorkloadOptions& options) {
                  "Percent of the nodes' capacity_bytes that is in use at the start")
       .SetRange(0, 100);
   command.AddFlag("--read-only", &options.is_read_only, "Write nothing after the initial sets");
+  command.AddFlag("--host-cache", &options.retains_values,
+                  "Read repeated values from the host cache");
   command.AddOption("--threads", &options.thread_count, "Concurrent calls").SetRange(1, 256);
   command
       .AddOption("--threads-per-client", &options.threads_per_client, "Threads that share a client")

@@ -292,6 +292,7 @@ Result<std::unique_ptr<Workload>> Workload::Create(const WorkloadOptions& option
   std::unique_ptr<Workload> workload(new Workload(options));
   ClientOptions client_options = options.client;
   client_options.shares_connections = false;
+  if (!options.retains_values) client_options.tuning = "retain_values=0";
   for (int index = 0; index < options.thread_count; ++index) {
     if (index % options.threads_per_client == 0) {
       ASSIGN_OR_RETURN(Client client, Client::Create(client_options));

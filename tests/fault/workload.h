@@ -36,6 +36,9 @@ struct WorkloadOptions {
   bool is_read_only = false;  // After the initial sets.
   int thread_count = 8;
   int threads_per_client = 8;
+  // Off by default, because a cached value would hide that its chunks are unreadable. With it, the
+  // check covers the host cache instead. See journal/host-cache.md.
+  bool retains_values = false;
   double calls_per_second = 0;  // With Poisson arrivals. 0: each thread calls without delay.
   // The random calls continue until they have reached both.
   uint64_t call_count = 10'000;

@@ -65,13 +65,19 @@ def shared_cluster(tmp_path_factory):
 
 
 @pytest.fixture
+def without_host_cache(monkeypatch):
+    """A cached value would hide from a fault test that its chunks are unreadable."""
+    monkeypatch.setenv("STRIPECACHE_HOST_CACHE_SIZE", "0")
+
+
+@pytest.fixture
 def exit_stack():
     with contextlib.ExitStack() as stack:
         yield stack
 
 
 @pytest.fixture
-def start_cluster(tmp_path, exit_stack):
+def start_cluster(tmp_path, exit_stack, without_host_cache):
     """A function that starts a Cluster for this test: start_cluster(nodes=7, memory="64MB")."""
     directories = (tmp_path / f"cluster-{index}" for index in itertools.count())
     return lambda *arguments, **options: exit_stack.enter_context(
@@ -89,7 +95,7 @@ def start_daemon(tmp_path, exit_stack):
 
 
 @pytest.fixture
-def manual_cluster(start_daemon, reserve_address, tmp_path):
+def manual_cluster(start_daemon, reserve_address, tmp_path, without_host_cache):
     return ManualCluster(start_daemon, reserve_address, tmp_path)
 
 

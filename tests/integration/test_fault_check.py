@@ -5,9 +5,10 @@ import re
 import pytest
 
 
-def test_history_under_faults_is_linearizable_and_has_no_failed_call(run_fault_check):
+@pytest.mark.parametrize("options", [[], ["--host-cache"]], ids=["nodes", "host-cache"])
+def test_history_under_faults_is_linearizable_and_has_no_failed_call(run_fault_check, options):
     # At the standard repair rate, 24 nodes need several minutes to rebuild a killed one.
-    output = run_fault_check("local", "--copy-time=4s", "--calls=3000", "--duration=15s")
+    output = run_fault_check("local", "--copy-time=4s", "--calls=3000", "--duration=15s", *options)
 
     assert re.search(r"^kill: [1-9]", output, re.MULTILINE)
 

@@ -619,6 +619,60 @@ MUTATIONS = [
         "task.IsCopy() && MayFitWithoutEviction(group, task)",
         "task.IsCopy() && HasAbsentPeer(context_) && MayFitWithoutEviction(group, task)",
     ),
+    Mutation(
+        "host-cache-before-certification",
+        "src/client/read/read_operation.cc",
+        "if (!quorum_->IsCertified() ||",
+        "if (!transfer_ && options_.skips_transfer && followed_record_) return FinishRead(ReadOutcome{*followed_record_}); if (!quorum_->IsCertified() ||",
+    ),
+    Mutation(
+        "host-cache-name-without-record",
+        "src/client/host_cache/shared_value.cc",
+        "std::string(key), record.version, record.stripe, record.extension",
+        "std::string(key)",
+    ),
+    Mutation(
+        "host-cache-unchecked-name",
+        "src/client/host_cache/entry_store.cc",
+        "std::equal(name.begin(), name.end(), entry.GetHeader().name.begin())",
+        "true",
+    ),
+    Mutation(
+        "host-cache-reuses-pinned-memory",
+        "src/client/host_cache/entry_store.cc",
+        "return extent.count > 0 && memory_.RunExclusively(extent.first * layout_.unit_bytes, extent.count * layout_.unit_bytes, function);",
+        "function(); return true;",
+    ),
+    Mutation(
+        "host-cache-unchecked-piece",
+        "src/client/host_cache/entry_reader.cc",
+        "layout_.ComputeChecksum(copy.piece_index, bytes) != copy.checksum",
+        "false",
+    ),
+    Mutation(
+        "host-cache-ignores-change-stamp",
+        "src/client/host_cache/shared_value.cc",
+        "stamp == header.verified_stamp &&",
+        "",
+    ),
+    Mutation(
+        "host-cache-trusts-callers-buffer",
+        "src/client/host_cache/entry_writer.cc",
+        "if (!is_source_private_) {",
+        "if (false) {",
+    ),
+    Mutation(
+        "host-cache-continues-other-version",
+        "src/client/host_cache/cached_read_operation.cc",
+        "!is_empty && AreCopiesEqual(record, value_->GetRecord())",
+        "!is_empty",
+    ),
+    Mutation(
+        "host-cache-claim-never-expires",
+        "src/client/host_cache/read_directory.h",
+        "expiry_time > now && expiry_time",
+        "expiry_time != TimePoint() && expiry_time",
+    ),
 ]
 
 
@@ -646,10 +700,13 @@ def run_checks(build: Path, seed_count: int, job_count: int) -> tuple[str | None
         )
         for program in TEST_PROGRAMS
     )
-    return (
-        next(filter(None, test_failures), None),
-        find_failure([f"{build}/bin/simulate", "run", *seed_options], r"(seed \d+: .{0,70})"),
+    seed_failures = (
+        find_failure(
+            [f"{build}/bin/simulate", "run", *seed_options, *flags], r"(seed \d+: .{0,70})"
+        )
+        for flags in ([], ["--host-cache"])
     )
+    return next(filter(None, test_failures), None), next(filter(None, seed_failures), None)
 
 
 def main() -> None:

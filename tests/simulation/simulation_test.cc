@@ -73,9 +73,9 @@ TEST_F(SimulationTest, SeedsWithAHostCacheKeepPromises) {
   CounterMap counters =
       CheckSeeds(60 / kSeedDivisor, /*has_listings=*/false, /*has_host_cache=*/true);
   if (kSeedDivisor > 1) return;
-  for (const char* name :
-       {"host_cache.bypass", "host_cache.damage", "host_cache.fill", "host_cache.hit",
-        "host_cache.shared_transfer", "host_cache.takeover", "host_cache.yield"}) {
+  for (const char* name : {"host_cache.bypass", "host_cache.damage", "host_cache.fill",
+                           "host_cache.hit", "host_cache.prefetch", "host_cache.shared_transfer",
+                           "host_cache.takeover", "host_cache.yield"}) {
     EXPECT_GT(counters[name], 0) << name;
   }
 }

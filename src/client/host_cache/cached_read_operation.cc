@@ -12,6 +12,8 @@ constexpr Duration kMaxStallTime = 250ms;
 // After this many reads a get follows no fetcher, so that overwrites and takeovers cannot starve
 // it.
 constexpr int kMaxFollowingReadCount = 6;
+// A range read fetches at most this many times its bytes to cache the value.
+constexpr uint64_t kMaxPrefetchFactor = 8;
 constexpr Duration kMinCheckDelay = 100us;
 constexpr Duration kMaxCheckDelay = 2ms;
 
@@ -30,6 +32,7 @@ void CachedReadOperation::StartSteps() {
 
 void CachedReadOperation::StartRead(ReadOptions options) {
   ++read_count_;
+  EndCachePhase();
   outcome_.reset();
   is_reading_entry_ = false;
   progress_time_ = context_.environment.GetTime();
@@ -100,7 +103,7 @@ void CachedReadOperation::RetryAllocation() { read_ ? read_->RetryAllocation() :
 void CachedReadOperation::SelectValue(const Record& record) {
   if (value_ && AreCopiesEqual(value_->GetRecord(), record)) return;
   value_.reset();
-  if (!IsWholeValue() && !is_hinted_) return;
+  if (!IsWholeValue() && !is_hinted_ && CountLargeRangeBytes(record) == 0) return;
   if (!cache_->entries.IsCacheable(record)) return key_tracker_->RecordUncacheableValue();
   const auto& accepts_mapping = result_options_.accepts_mapping;
   value_.emplace(context_, *cache_, record,
@@ -124,7 +127,8 @@ bool CachedReadOperation::ChooseCache(const Record& record) {
     value_->ReleaseClaim();
     return true;
   }
-  if (!IsWholeValue() || !may_follow_) return false;
+  if (!IsWholeValue()) return ChoosePrefetch();
+  if (!may_follow_) return false;
   if (is_claimed_by_other) value_->GetSlot().has_waiter = 1;
   // A get continues an abandoned entry once it has certified the record.
   if (entry != nullptr && entry->GetHeader().present_piece_count > 0 && read_count_ == 1) {
@@ -132,6 +136,52 @@ bool CachedReadOperation::ChooseCache(const Record& record) {
     return true;
   }
   return is_claimed_by_other;
+}
+
+uint64_t CachedReadOperation::CountLargeRangeBytes(const Record& record) const {
+  if (!may_prefetch_ || options_.scratch_allocator.HasLimit() ||
+      !context_.state.tuning.retain_values)
+    return 0;
+  const Result<std::vector<ValueRange>> ranges = options_.select_ranges(record);
+  if (!ranges.IsOk()) return 0;
+  const uint64_t value_bytes = GetValueSize(record);
+  uint64_t size_bytes = 0;
+  for (const auto& [offset, destination] : *ranges)
+    size_bytes += std::min(destination.size(), value_bytes - std::min(offset, value_bytes));
+  return size_bytes >= value_bytes / kMaxPrefetchFactor ? std::min(size_bytes, value_bytes) : 0;
+}
+
+// One pass over a file stays below the threshold, even with some read-ahead.
+bool CachedReadOperation::ChoosePrefetch() {
+  const uint64_t size_bytes = CountLargeRangeBytes(value_->GetRecord());
+  if (size_bytes == 0) return false;
+  may_prefetch_ = false;
+  return (value_->GetSlot().range_bytes += size_bytes) >
+             GetValueSize(value_->GetRecord()) * 3 / 2 ||
+         value_->IsClaimedByOther();
+}
+
+void CachedReadOperation::StartPrefetch() {
+  context_.environment.CountEvent("host_cache.prefetch");
+  may_prefetch_ = false;
+  value_->GetSlot().has_waiter = 1;
+  ReadOptions options{.is_continued = [] { return true; }};
+  options.allocate_buffer = [this](const Record& record) -> Result<MutableByteSpan> {
+    ASSIGN_OR_RETURN(prefetch_buffer_, AllocatePooledBuffer(GetValueSize(record)));
+    return prefetch_buffer_.bytes;
+  };
+  prefetch_ = std::make_unique<CachedReadOperation>(
+      context_, key_, std::move(options), ResultOptions{true, [](const Record&) { return true; }});
+  prefetch_->Start([this](const Result<ReadOutcome>& outcome) {
+    is_cluster_replaced_ = prefetch_->IsClusterReplaced();
+    prefetch_.reset();
+    DiscardPooledPages(std::exchange(prefetch_buffer_, {}));
+    if (outcome.GetCode() == StatusCode::kUnavailable) return FinishRead(outcome);
+    // If the value found no room, this keeps most range reads from trying again.
+    value_->GetSlot().range_bytes = 0;
+    key_tracker_.reset();
+    StartFirstRead();
+  });
 }
 
 Result<MutableByteSpan> CachedReadOperation::GetDestination() {
@@ -147,6 +197,11 @@ Result<MutableByteSpan> CachedReadOperation::GetDestination() {
 void CachedReadOperation::HandleOutcome(Result<ReadOutcome> outcome) {
   is_cluster_replaced_ = read_->IsClusterReplaced();
   read_.reset();
+  if (outcome.IsOk()) {
+    std::ranges::transform(trace_.phase_times, outcome->trace.phase_times,
+                           trace_.phase_times.begin(), std::plus());
+    trace_.replaced_request_count += outcome->trace.replaced_request_count;
+  }
   if (!key_tracker_) return FinishRead(std::move(outcome));
   if (outcome.GetCode() == StatusCode::kCorrupt && value_) value_->InvalidateEntry();
   if (outcome.IsOk() && !outcome->record.IsValue()) {
@@ -160,7 +215,7 @@ void CachedReadOperation::HandleOutcome(Result<ReadOutcome> outcome) {
   SelectValue(outcome->record);
   if (!value_) return BypassCache();
   outcome_ = *std::move(outcome);
-  progress_time_ = wait_start_time_ = context_.environment.GetTime();
+  outcome_time_ = progress_time_ = context_.environment.GetTime();
   AdvanceState();
 }
 
@@ -216,9 +271,10 @@ void CachedReadOperation::AdvanceState() {
   if (value_->IsDamaged()) return HandleDamage();
   const bool is_complete = entry != nullptr && entry->IsComplete();
   if (is_complete && (value_->IsMapped() || !IsWholeValue())) return ReadCompleteEntry();
+  if (!IsWholeValue()) return StartPrefetch();
   if (has_transferred_) value_->RefuseMapping();
   if (!value_->IsMapped() && CopyPieces(is_complete)) return;
-  if (has_transferred_ || is_complete || !IsWholeValue()) return BypassCache();
+  if (has_transferred_ || is_complete) return BypassCache();
   has_fetcher&& may_follow_ ? ScheduleCheck(entry) : TakeOverTransfer();
 }
 
@@ -265,7 +321,7 @@ void CachedReadOperation::ScheduleCheck(const PinnedEntry* entry) {
   if (std::exchange(progress_, present_count) != present_count) progress_time_ = now;
   if (now - progress_time_ > context_.timeout / 2) may_follow_ = false;
   // At most half of the probable remaining time.
-  Duration delay = (now - wait_start_time_) / 4;
+  Duration delay = (now - *outcome_time_) / 4;
   if (present_count > 0) {
     delay = std::min(delay, 2 * delay * static_cast<int64_t>(piece_count - present_count) /
                                 static_cast<int64_t>(present_count));
@@ -310,8 +366,17 @@ void CachedReadOperation::FinishFromCache() {
   FinishRead(*outcome_);
 }
 
+void CachedReadOperation::EndCachePhase() {
+  if (const std::optional<TimePoint> time = std::exchange(outcome_time_, std::nullopt))
+    trace_.phase_times[static_cast<size_t>(ReadPhase::kHostCache)] +=
+        context_.environment.GetTime() - *time;
+}
+
 void CachedReadOperation::FinishRead(Result<ReadOutcome> outcome) {
+  EndCachePhase();
+  if (outcome.IsOk()) outcome->trace = trace_;
   timer_ = {};
+  prefetch_.reset();
   read_.reset();
   value_.reset();
   key_tracker_.reset();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -51,6 +52,13 @@ class CachedReadOperation final : public CompositeOperation<Result<ReadOutcome>>
   // Reads again without the cache.
   void BypassCache();
   void SelectValue(const Record& record);
+  // Returns the bytes of the caller's ranges if they are a large part of the value, and otherwise
+  // 0.
+  uint64_t CountLargeRangeBytes(const Record& record) const;
+  // Counts this range read, and returns whether it should first bring the whole value into the
+  // cache.
+  bool ChoosePrefetch();
+  void StartPrefetch();
   // Returns whether the bytes of `record` can be expected from the cache. If not, tries to claim
   // it.
   bool ChooseCache(const Record& record);
@@ -69,6 +77,7 @@ class CachedReadOperation final : public CompositeOperation<Result<ReadOutcome>>
   void TakeOverTransfer();
   void HandleDamage();
   void FinishFromCache();
+  void EndCachePhase();
   void FinishRead(Result<ReadOutcome> outcome);
 
   const std::string key_;
@@ -94,9 +103,13 @@ class CachedReadOperation final : public CompositeOperation<Result<ReadOutcome>>
   // Of the transfer, whoever makes it.
   uint64_t progress_ = 0;
   TimePoint progress_time_;
-  TimePoint wait_start_time_;
   Handle timer_;
   std::optional<Buffer> mapping_;
+  PhaseTrace trace_;                       // Of the reads that have ended.
+  std::optional<TimePoint> outcome_time_;  // Since when no read has been running.
+  bool may_prefetch_ = true;
+  Buffer prefetch_buffer_;
+  std::unique_ptr<CachedReadOperation> prefetch_;
   std::optional<ValueReadOperation> read_;  // Reports pieces to value_.
 };
 

@@ -239,6 +239,26 @@ TEST_P(SharedTransferTest, RangesComeFromACachedValue) {
   EXPECT_LT(GetLinkBytes() - link_bytes, 10 * kKiB);
 }
 
+TEST_P(SharedTransferTest, OnlyRepeatedLargeRangesCacheTheValue) {
+  const auto start_range = [this](uint64_t offset, uint64_t size_bytes) -> Get& {
+    Get& get = gets_.emplace_back();
+    get.buffer.resize(size_bytes);
+    const ValueRange range{offset, std::as_writable_bytes(std::span(get.buffer))};
+    return StartRead(second_, kKey, get,
+                     {.select_ranges = [range](const Record&) { return std::vector{range}; }});
+  };
+  for (int count = 0; count < 20; ++count)
+    EXPECT_EQ(FinishGet(start_range(0, kMiB), value_.substr(0, kMiB)), "hit");
+  for (const uint64_t offset : {0 * kMiB, 6 * kMiB})
+    EXPECT_EQ(FinishGet(start_range(offset, 6 * kMiB), value_.substr(offset, 6 * kMiB)), "hit");
+  EXPECT_EQ(memory_->GetCommittedBytes(), 0);
+  gets_.clear();
+  const uint64_t link_bytes = GetLinkBytes();
+  for (int count = 0; count < 8; ++count) start_range(1, 8 * kMiB);
+  for (const Get& get : gets_) EXPECT_EQ(FinishGet(get, value_.substr(1, 8 * kMiB)), "hit");
+  EXPECT_LT(GetLinkBytes() - link_bytes, stored_bytes_ * 11 / 10);
+}
+
 // Just above a multiple of k blocks, the last block of the last data chunk is only padding.
 TEST_F(HostCacheTest, FollowersFinishForSizesAroundEveryBoundary) {
   for (const int data_chunk_count : {2, 4, 7, 10}) {

@@ -50,6 +50,7 @@ struct VersionSlot {
   std::atomic<TimePoint> claim;  // Of the get that is transferring the value.
   std::atomic<uint64_t> entry_id;
   std::atomic<TimePoint> read_time;
+  std::atomic<uint64_t> range_bytes;  // Read from the nodes by large range reads.
   std::atomic<uint32_t> read_count;
   std::atomic<uint32_t> expired_claim_count;  // Of fetchers that turned out to be running.
   std::atomic<uint16_t> class_index;

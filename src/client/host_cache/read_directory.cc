@@ -98,6 +98,7 @@ KeySlot& ReadDirectory::AddKey(uint64_t hash, TimePoint now) {
 VersionSlot& ReadDirectory::AddVersion(uint64_t hash, TimePoint now) {
   return AddSlot(GetBucket(tables_.versions, hash), hash, now, [](VersionSlot& slot) {
     slot.entry_id = 0;
+    slot.range_bytes = 0;
     slot.read_count = 0;
     slot.expired_claim_count = 0;
     slot.has_waiter = 0;
