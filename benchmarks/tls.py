@@ -23,13 +23,13 @@ from runner import (
     wait_until,
 )
 
-NETWORK = "--profile=network --logical-bytes=2GB --warm-up=1s"
-ONE_HOST = f"{NETWORK} --client-hosts=1 --saturate"
+NETWORK = "--profile=network --warm-up=1s"
+ONE_HOST = f"{NETWORK} --client-hosts=1 --saturate --logical-bytes=1GB"
 BENCH_ROWS = {
     "get": f"{ONE_HOST} --threads=1 --ratio=1:0",
-    "small-get": f"{ONE_HOST} --threads=1 --ratio=1:0 --max-size=1MiB --logical-bytes=500MB",
+    "small-get": f"{ONE_HOST} --threads=1 --ratio=1:0 --max-size=1MiB",
     "set": f"{ONE_HOST} --threads=1 --ratio=0:1",
-    "load": f"{NETWORK} --client-hosts=4 --link-load=0.5",
+    "load": f"{NETWORK} --client-hosts=4 --link-load=0.5 --logical-bytes=2GB",
     "25G-get": f"{ONE_HOST} --link-rate=25Gbit --threads=16 --sparse-check --ratio=1:0",
     "25G-set": f"{ONE_HOST} --link-rate=25Gbit --threads=16 --ratio=0:1",
 }
