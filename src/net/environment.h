@@ -55,6 +55,8 @@ struct IncomingMessage {
   std::string_view body;
   uint64_t payload_size = 0;
   Release sender_release;  // Only in a request.
+  // Only in a reply: how long the request waited for its connection, which no later one will.
+  Duration handshake_time{0};
 };
 
 // The destination of an incoming payload. Its methods run one at a time, but possibly while

@@ -27,7 +27,8 @@ ResponseBase rpc_internal::ParseResponseBase(const Result<IncomingMessage>& mess
             .is_connection_refused = true};
   }
   if (!message.IsOk()) return {message.GetStatus()};
-  if (message->type == kSuccessReplyType) return {.payload_size = message->payload_size};
+  if (message->type == kSuccessReplyType)
+    return {.payload_size = message->payload_size, .handshake_time = message->handshake_time};
   Result<ErrorReply> error = Deserialize<ErrorReply>(message->body);
   if (message->type != kErrorReplyType || !error.IsOk() || error->code == StatusCode::kOk) {
     return {MakeError(StatusCode::kCorrupt, "reply of type {} is malformed", message->type)};

@@ -40,6 +40,7 @@ struct ResponseBase {
   uint64_t payload_size = 0;
   // With kUnavailable: nothing listens at the address, or a firewall rejects it in the same way.
   bool is_connection_refused = false;
+  Duration handshake_time{0};  // See IncomingMessage. Estimates of the reply time subtract it.
 };
 
 // The outcome of a call. `reply` is meaningful only if `status` is OK.

@@ -166,7 +166,8 @@ PayloadReceiver RecordQuorum::HandleResponse(Peer& peer, Response<ReadRequest>& 
     state_.scheduler.RecordReply(peer.request_time, peer.response_time,
                                  std::exchange(is_link_idle_, false));
     if (!state_.health.IsSlow(peer.member.address, peer.response_time)) {
-      max_reply_time_ = std::max(max_reply_time_, peer.response_time - peer.request_time);
+      max_reply_time_ = std::max(max_reply_time_,
+                                 peer.response_time - peer.request_time - response.handshake_time);
     }
     peer.state = Peer::State::kAnswered;
     peer.configuration = std::move(configuration);

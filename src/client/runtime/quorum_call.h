@@ -102,7 +102,7 @@ class QuorumCall {
   }
 
   void HandleResponse(Voter& voter, Response<Request>& response) {
-    reply_time_ = context_.environment.GetTime() - voter.request_time;
+    reply_time_ = context_.environment.GetTime() - voter.request_time - response.handshake_time;
     voter.vote = get_vote_(response);
     if (voter.vote == Vote::kAccept) {
       replies_.push_back(std::move(response.reply));

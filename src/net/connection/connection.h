@@ -95,6 +95,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool IsHandshakeSlow() const { return !IsEstablished() && authentication_stall_.check_count > 1; }
   const std::optional<Address>& GetServerAddress() const { return server_address_; }
   const Peer& GetPeer() const { return peer_; }
+  TimePoint GetEstablishmentTime() const { return establishment_time_; }
   TimePoint GetLastReceiveTime();
   uint64_t GetBufferedBytes() const { return buffered_bytes_; }
 
@@ -161,6 +162,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::unique_ptr<Handshake> handshake_;      // Null once it is complete.
   Peer peer_{.role = Role::kRead};
   Release peer_release_;
+  TimePoint establishment_time_;
   Status failure_;
 
   SendQueue send_queue_;

@@ -174,6 +174,8 @@ Status Connection::HandleHandshakeFrame(const Frame& frame) {
     peer_ = handshake_->GetPeer();
     peer_release_ = handshake_->GetPeerRelease();
     handshake_.reset();
+    // Without a token, the first requests did not wait for the handshake.
+    if (!response.empty()) establishment_time_ = std::chrono::steady_clock::now();
     send_queue_.SetSuspended(false);
   }
   return {};

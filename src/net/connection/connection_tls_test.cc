@@ -144,6 +144,19 @@ TEST_F(ConnectionTlsTest, RelayCannotCausePlainText) {
   EXPECT_EQ(request_count, 0);
 }
 
+TEST_F(ConnectionTlsTest, OnlyTheFirstReplyReportsAHandshakeTime) {
+  StartLoops(TlsMode::kRequired, TlsMode::kRequired);
+  for (const bool is_first : {true, false}) {
+    std::optional<Duration> handshake_time;
+    const Handle call = client->StartCall(address, {}, [&](const Result<IncomingMessage>& reply) {
+      handshake_time = reply->handshake_time;
+      return PayloadReceiver();
+    });
+    PollUntil([&] { return handshake_time.has_value(); });
+    EXPECT_EQ(*handshake_time > 0s, is_first);
+  }
+}
+
 TEST_F(ConnectionTlsTest, RefusedConnectionKeepsItsStatusCode) {
   StartLoops(TlsMode::kRequired, TlsMode::kRequired);
   server = CreateLoop();

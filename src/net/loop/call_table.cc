@@ -55,6 +55,7 @@ void CallTable::SendRequest(uint64_t id, Call& call, const Address& address) {
       connection.IsOk() ? (*connection)->SendMessage(id, call.request) : connection.GetStatus();
   if (status.IsOk()) {
     call.connection = *std::move(connection);
+    if (!call.connection->IsEstablished()) call.send_time = environment_.GetTime();
     call.connection->AddExpectedReplies(1);
     return;
   }
@@ -100,7 +101,10 @@ PayloadReceiver CallTable::HandleReply(Connection& connection, uint64_t id,
                                        const IncomingMessage& reply) {
   Call* call = FindUnansweredCall(id);
   if (call == nullptr || call->connection.get() != &connection) return {};
-  PayloadReceiver receiver = RunCallback(*call, reply);
+  IncomingMessage message = reply;
+  if (connection.GetEstablishmentTime() > call->send_time)
+    message.handshake_time = connection.GetEstablishmentTime() - call->send_time;
+  PayloadReceiver receiver = RunCallback(*call, message);
   if (!calls_.contains(id)) return {};  // The callback has cancelled its own call.
   return receiver;
 }

@@ -31,6 +31,7 @@ class CallTable {
     OutgoingMessage request;  // Kept until the reply, in case it must be sent again.
     ReplyCallback callback;   // Null once it has run.
     bool is_connection_reused = false;
+    TimePoint send_time = TimePoint::max();  // Set only if the connection was not established.
     Handle failure_timer;
   };
 
