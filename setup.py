@@ -1,5 +1,6 @@
 """Builds the extension module with CMake. The package metadata is in pyproject.toml."""
 
+import os
 import sys
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from setuptools.command.build_ext import build_ext
 class CMakeBuild(build_ext):
     def build_extension(self, extension: Extension) -> None:
         options = [f"-DPython_EXECUTABLE={sys.executable}", "-DSTRIPECACHE_CLIENT_ONLY=ON"]
+        options += os.environ.get("CMAKE_ARGS", "").split()
         self.spawn(["cmake", "-S", ".", "-B", self.build_temp, "-G", "Ninja", *options])
         self.spawn(["cmake", "--build", self.build_temp, "--target", "python_package"])
         module = Path(self.build_temp, "python", self.get_ext_filename(extension.name))

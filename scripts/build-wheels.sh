@@ -7,7 +7,7 @@ shift
 cd "$(dirname "$0")/.."
 
 # The libraries that a wheel contains.
-libraries=(fmt gmp isa-l libabseil-static lz4-c nettle openssl pybind11 spdlog xxhash zstd)
+libraries=(fmt gmp isa-l libabseil-static libopenssl-static lz4-c nettle pybind11 spdlog xxhash zstd)
 tools=(auditwheel cmake gxx_linux-64=14 jq ninja patchelf pkg-config sysroot_linux-64=2.28 wheel)
 toolchain=$work_directory/toolchain
 
@@ -26,7 +26,8 @@ copy_licenses() {
 }
 
 # These versions are the closest to Debian 12's.
-scripts/install-conda-packages.sh "$toolchain" "${tools[@]}" "${libraries[@]}" fmt=9 spdlog=1.11
+scripts/install-conda-packages.sh "$toolchain" "${tools[@]}" "${libraries[@]}" fmt=9 spdlog=1.11 \
+  openssl=3
 
 # auditwheel bundles the C libraries. C++ libraries are linked statically, because shared ones would
 # need a newer libstdc++ than manylinux guarantees.
@@ -34,6 +35,8 @@ export CXXFLAGS="-DFMT_HEADER_ONLY -UFMT_SHARED -USPDLOG_COMPILED_LIB -USPDLOG_S
 CXXFLAGS+=" -include $PWD/packaging/manylinux.h"
 export LDFLAGS="-static-libstdc++ -s"
 export CMAKE_PREFIX_PATH=$toolchain
+# With hidden symbols, no other OpenSSL in the process can replace a function of this one.
+export CMAKE_ARGS=-DOPENSSL_USE_STATIC_LIBS=ON
 
 # All Python versions share one CMake directory, so the client is compiled once.
 export DIST_EXTRA_CONFIG=$work_directory/setup.cfg

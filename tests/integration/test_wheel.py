@@ -12,11 +12,12 @@ from harness import SOURCE_DIRECTORY
 ROOT_DIRECTORIES = os.environ.get("STRIPECACHE_TEST_ROOTS", "").split()
 INTERPRETERS = os.environ.get("STRIPECACHE_WHEEL_INTERPRETERS", "").split()
 EXAMPLE = """
-import sys
+import ssl, sys
 import stripecache
 
+ssl.create_default_context()  # Initializes the interpreter's own OpenSSL.
 frame = {"day": "today", "scores": [index / 7 for index in range(500_000)]}
-with stripecache.Client(sys.argv[1]) as cache:
+with stripecache.Client(sys.argv[1], tls="required") as cache:
     cache.set_object("features/today", frame, ttl=3600)
     assert cache.get_object("features/today") == frame
     assert cache.get_or_compute("query/42", lambda: frame) == cache.get_object("query/42")
