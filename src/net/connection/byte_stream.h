@@ -38,7 +38,7 @@ class ByteStream {
 
   // Marks the end of the output, if that needs no waiting. The caller shuts down the socket.
   virtual void EndOutput() {}
-  // Returns the bytes of an incomplete record that have left the socket.
+  // Returns the bytes that have left the socket, but that no read has returned.
   virtual size_t GetUndecodedBytes() const { return 0; }
   // Returns the memory of buffers that an idle stream does not have.
   virtual size_t GetAllocatedBytes() const { return 0; }

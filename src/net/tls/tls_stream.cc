@@ -116,7 +116,7 @@ class TlsStream final : public ByteStream {
       return 0;
     });
   }
-  size_t GetUndecodedBytes() const override { return undecoded_bytes_; }
+  size_t GetUndecodedBytes() const override { return undecoded_bytes_ + pending_bytes_; }
   size_t GetAllocatedBytes() const override { return allocated_bytes_; }
   Result<std::string> ExportChannelBinding() override {
     constexpr std::string_view kLabel = "EXPORTER-Channel-Binding";  // RFC 9266.
@@ -143,7 +143,7 @@ class TlsStream final : public ByteStream {
     buffer_ = buffer.GetBytes();
     Result<size_t> size = operation();
     allocated_bytes_ = (is_established_ ? 0 : kHandshakeBytes) + unsent_output_.size() +
-                       (undecoded_bytes_ > 0 || has_retained_byte_ ? kRecordBytes : 0);
+                       (GetUndecodedBytes() > 0 ? kRecordBytes : 0);
     return size;
   }
 
@@ -177,7 +177,8 @@ class TlsStream final : public ByteStream {
   TlsContexts& contexts_;
   const std::optional<Address> server_address_;
   const uint64_t max_bytes_per_key_;
-  uint32_t undecoded_bytes_ = 0;
+  uint32_t undecoded_bytes_ = 0;  // Of an incomplete record.
+  uint32_t pending_bytes_ = 0;    // Decrypted, and not yet returned.
   uint32_t allocated_bytes_ = 0;
 
   SSL* ssl_ = nullptr;
@@ -188,8 +189,6 @@ class TlsStream final : public ByteStream {
   Status input_failure_;       // The output can continue after the end of the input.
   std::span<char> input_;      // Peeked, and not yet read by OpenSSL.
   size_t consumed_bytes_ = 0;  // Read by OpenSSL, and still in the socket.
-  // The socket keeps the last byte of a record until all of its plain text has been returned.
-  bool has_retained_byte_ = false;
 
   std::string early_plain_text_;     // Written before the end of the handshake.
   bool is_output_buffered_ = false;  // Whether OpenSSL writes to output_ or to unsent_output_.
@@ -329,7 +328,7 @@ Result<size_t> TlsStream::ReadPlainText(std::span<iovec> buffers) {
 Status TlsStream::FillBuffers(std::span<iovec> buffers, size_t& size) {
   const size_t requested_size = SumSizes(buffers);
   BufferCursor cursor(buffers);
-  if (has_retained_byte_) RETURN_IF_ERROR(DecryptInput(cursor, size));
+  if (pending_bytes_ > 0) RETURN_IF_ERROR(DecryptInput(cursor, size));
   // Records without plain text must not keep the thread from other connections.
   size_t remaining_peek_count = requested_size / kBatchBytes + kMaxExtraPeekCount;
   for (bool has_more = true; has_more && size < requested_size && remaining_peek_count-- > 0;) {
@@ -370,8 +369,9 @@ Status TlsStream::DecryptInput(BufferCursor& cursor, size_t& size) {
 }
 
 Status TlsStream::ConsumeInput() {
-  has_retained_byte_ = is_established_ && openssl.SSL_pending(ssl_) > 0;
-  const size_t size = consumed_bytes_ - (has_retained_byte_ ? 1 : 0);
+  pending_bytes_ = is_established_ ? openssl.SSL_pending(ssl_) : 0;
+  // The socket keeps the last byte of a record until all of its plain text has been returned.
+  const size_t size = consumed_bytes_ - (pending_bytes_ > 0 ? 1 : 0);
   if (size == 0) return {};
   consumed_bytes_ -= size;
   ASSIGN_OR_RETURN(const size_t discarded_size, tcp_->DiscardBytes(size));

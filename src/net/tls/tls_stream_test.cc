@@ -79,6 +79,14 @@ TEST_F(TlsStreamTest, BytesArriveIntactWithRandomReadAndWriteSizes) {
   EXPECT_EQ(pair.client->GetAllocatedBytes() + pair.server->GetAllocatedBytes(), 0);
 }
 
+TEST_F(TlsStreamTest, ThresholdLessTheUndecodedBytesIsReached) {
+  ASSERT_EQ(*WriteText(*pair.client, std::string(20'000, 'a')), 20'000);
+  ASSERT_TRUE(PollSocket(pair.server_socket, POLLIN, 60'000));
+  ASSERT_EQ(ReadText(*pair.server, 100)->size(), 100);
+  SetReceiveThreshold(pair.server_socket.Get(), 19'900 - pair.server->GetUndecodedBytes());
+  EXPECT_TRUE(PollSocket(pair.server_socket, POLLIN, 60'000));
+}
+
 TEST_F(TlsStreamTest, WriterMayReplaceTheBytesThatAShortWriteLeft) {
   const std::string first(64 * kMiB, 'a');
   const size_t first_size = *WriteText(*pair.client, first);
