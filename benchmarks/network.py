@@ -29,13 +29,14 @@ from catalog import (
     WORST_P99,
 )
 from experiment import Metric, Results, Target, format_metrics, run_rounds
+from host_cache_rows import HOST_CACHE_ROWS
 from network_host_rows import CLIENT_CPU_PER_GB, HOST_ROWS
 from network_rows import GET_P50, LINK_ROWS, PEERS, SMALL_P99, WASTE, Row
 from runner import BUILD_DIRECTORY, EXECUTABLE, Report, run_bench
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 MAX_SUMMARY_LENGTH = 1999
-ROWS = HOST_ROWS | LINK_ROWS
+ROWS = HOST_ROWS | HOST_CACHE_ROWS | LINK_ROWS
 METRICS = [
     Metric("gets", "get.count", is_higher_better=True),
     *(GET_P50, GET_P99, GET_P999, GET_MAX, SMALL_P99, WORST_P99, GET_CALL, SET_CALL, GET_RATE),
@@ -102,6 +103,8 @@ def run_variant(options: argparse.Namespace, text: str, seed: int) -> Report:
     probe = [sys.executable, str(SCRIPT_DIRECTORY / "network_probe.py"), str(data_directory)]
     python_load = [sys.executable, str(SCRIPT_DIRECTORY / "network_python_load.py")]
     variables = {
+        "CACHE_LOAD": shlex.join([sys.executable, str(SCRIPT_DIRECTORY / "host_cache_load.py")]),
+        "CACHE_PROBE": shlex.join([sys.executable, str(SCRIPT_DIRECTORY / "host_cache_probe.py")]),
         "DATA": data_directory,
         "INTERFERENCE": shlex.quote(str(EXECUTABLE.with_name("interference"))),
         "PROBE": shlex.join(probe),

@@ -10,10 +10,10 @@ import statistics
 from collections import Counter
 from dataclasses import replace
 
-from python_open_loop import Call, Parameters, run_calls
+from host_workloads import Call, list_sizes
+from python_open_loop import Parameters, run_calls
 from runner import Report
 
-SIZE_COUNT = 32
 KEYS_PER_SIZE = 8
 SET_FRACTION = 1 / 9
 MAX_SMALL_SIZE_BYTES = 4 * 2**20
@@ -28,11 +28,7 @@ class HostSchedule:
 
     def __init__(self, parameters: Parameters, host_index: int) -> None:
         self.generator = random.Random(f"{parameters.seed}/{host_index}")
-        size_ratio = parameters.max_size_bytes / parameters.min_size_bytes
-        self.sizes = [
-            round(parameters.min_size_bytes * size_ratio ** ((index + 0.5) / SIZE_COUNT))
-            for index in range(SIZE_COUNT)
-        ]
+        self.sizes = list_sizes(parameters.min_size_bytes, parameters.max_size_bytes)
         self.full_rate = parameters.link_bits_per_second / 8 / statistics.mean(self.sizes)
 
     def generate_calls(self, load: float, start_time: float, end_time: float) -> list[Call]:
@@ -97,7 +93,7 @@ def measure_load(parameters: Parameters, schedules: list[HostSchedule]) -> Repor
         schedule.assign_keys(schedule.generate_calls(parameters.link_load, 0, end_time))
         for schedule in schedules
     ]
-    return build_report(parameters, run_calls(parameters, calls_by_host))
+    return build_report(parameters, run_calls(parameters, calls_by_host).calls_by_host)
 
 
 class OverloadTimeline:
@@ -155,7 +151,7 @@ class OverloadTimeline:
 def measure_recovery(parameters: Parameters, schedules: list[HostSchedule]) -> Report:
     """Each time is that of the slowest host."""
     timeline = OverloadTimeline(parameters)
-    results = run_calls(parameters, list(map(timeline.generate_calls, schedules)))
+    results = run_calls(parameters, list(map(timeline.generate_calls, schedules))).calls_by_host
     return build_report(parameters, results) | {
         "recovery s": max(map(timeline.compute_recovery_seconds, results)),
         "backlog s": max(map(timeline.find_backlog_end, results)) - timeline.overload_end,

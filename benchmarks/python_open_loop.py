@@ -6,13 +6,15 @@ import os
 import signal
 import sys
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from multiprocessing.connection import Connection
 from typing import Any
 
+from host_workloads import Call
 from python_memcached import MemcachedClient
 from runner import BUILD_DIRECTORY
 
@@ -58,17 +60,23 @@ class Parameters:
 
 
 @dataclass
-class Call:
-    """Times are in seconds since the start of the schedule."""
+class ScheduledSignal:
+    """Without `pid`, the receiver is the client process with these indexes."""
 
-    scheduled_time: float
-    key: str
-    size_bytes: int
-    is_set: bool = False
-    value_id: int = -1  # Of the value that a set writes, or that a get returned.
-    start_time: float = 0
-    end_time: float = 0
-    outcome: str = "ok"  # Otherwise "miss", "wrong" or "error".
+    time: float
+    number: signal.Signals
+    pid: int = 0
+    host_index: int = 0
+    process_index: int = 0
+
+
+@dataclass
+class LoadResult:
+    """Omits the calls and the counters of killed processes."""
+
+    calls_by_host: list[list[Call]]
+    # The clients' counters, and "cpu_microseconds".
+    counters: Counter[str] = field(default_factory=Counter)
 
 
 class ValuePattern:
@@ -107,10 +115,13 @@ class StripecacheClient:
     def set_value(self, key: str, value: memoryview) -> None:
         self.client.set(key, value)
 
+    def get_counters(self) -> Counter[str]:
+        return Counter(self.client._get_native().get_counters())
+
 
 @dataclass
-class ClientHost:
-    """The next call goes to the thread, of any process of the host, that has been idle longest."""
+class CallQueue:
+    """The next call goes to the thread, of any process of the queue, that has been idle longest."""
 
     parameters: Parameters
     pattern: ValuePattern
@@ -130,11 +141,15 @@ class ClientHost:
         )
         pipe.send("connected")
         origin = pipe.recv()
+        initial_cpu_seconds = time.process_time()
         with ThreadPoolExecutor(thread_count) as pool:
             results = [pool.submit(self.run_thread, client, origin) for _ in range(thread_count)]
-        pipe.send([call for result in results for call in result.result()])
-        # An exit would take CPU time from the last calls of other processes.
+        counters = client.get_counters() if isinstance(client, StripecacheClient) else Counter()
+        counters["cpu_microseconds"] = round(1e6 * (time.process_time() - initial_cpu_seconds))
+        # Sending the results would take CPU time from the last calls of other processes.
+        pipe.send("finished")
         pipe.recv()
+        pipe.send(([call for result in results for call in result.result()], counters))
 
     def run_thread(self, client: MemcachedClient | StripecacheClient, origin: float) -> list[Call]:
         finished: list[Call] = []
@@ -168,40 +183,63 @@ class ClientHost:
         call.end_time = time.monotonic() - origin
 
 
+def send_signals(
+    signals: Sequence[ScheduledSignal], origin: float, client_pids: dict[tuple[int, int], int]
+) -> None:
+    for item in sorted(signals, key=lambda item: item.time):
+        time.sleep(max(origin + item.time - time.monotonic(), 0))
+        os.kill(item.pid or client_pids[item.host_index, item.process_index], item.number)
+
+
 def run_processes(
     parameters: Parameters,
     pattern: ValuePattern,
     calls_by_host: list[list[Call]],
     processes_per_host: int,
     threads_per_process: int,
-) -> list[list[Call]]:
+    signals: Sequence[ScheduledSignal] = (),
+) -> LoadResult:
+    """A call that names a process beyond `processes_per_host` adds that process."""
     context = multiprocessing.get_context("fork")
-    processes = []
     # A destroyed multiprocessing.Value would give its memory to the next one.
-    hosts = [
-        ClientHost(parameters, pattern, host_index, calls, context.Value("q"))
-        for host_index, calls in enumerate(calls_by_host)
-    ]
-    for host in hosts * processes_per_host:
-        pipe, child_pipe = context.Pipe()
+    queues: dict[tuple[int, int], CallQueue] = {}
+    for host_index, calls in enumerate(calls_by_host):
+        named_indexes = {call.process_index for call in calls if call.process_index is not None}
+        queue = CallQueue(parameters, pattern, host_index, calls, context.Value("q"))
+        for index in sorted(named_indexes.union(range(processes_per_host))):
+            if named_indexes:
+                own_calls = [call for call in calls if call.process_index == index]
+                queue = CallQueue(parameters, pattern, host_index, own_calls, context.Value("q"))
+            queues[host_index, index] = queue
+    pipes, processes = {}, {}
+    for indexes, queue in queues.items():
+        pipes[indexes], child_pipe = context.Pipe()
         with child_pipe:
             arguments = (threads_per_process, child_pipe)
-            process = context.Process(target=host.run_process, args=arguments, daemon=True)
-            process.start()
-        processes.append((process, pipe))
-    for _, pipe in processes:
+            processes[indexes] = context.Process(
+                target=queue.run_process, args=arguments, daemon=True
+            )
+            processes[indexes].start()
+    for pipe in pipes.values():
         pipe.recv()
     origin = time.monotonic() + START_DELAY_SECONDS
-    for _, pipe in processes:
+    for pipe in pipes.values():
         pipe.send(origin)
-    results: list[list[Call]] = [[] for _ in hosts]
-    for index, (_, pipe) in enumerate(processes):
-        results[index % len(hosts)] += pipe.recv()
-    for _, pipe in processes:
-        pipe.send("exit")
-    for process, _ in processes:
+    send_signals(signals, origin, {key: process.pid or 0 for key, process in processes.items()})
+    for item in signals:
+        if item.number == signal.SIGKILL and not item.pid:
+            del pipes[item.host_index, item.process_index]
+    for pipe in pipes.values():
+        pipe.recv()
+    result = LoadResult([[] for _ in calls_by_host])
+    for (host_index, _), pipe in pipes.items():
+        pipe.send("report")
+        calls, counters = pipe.recv()
+        result.calls_by_host[host_index] += calls
+        result.counters += counters
+    for process in processes.values():
         process.join()
-    return results
+    return result
 
 
 def mark_wrong_gets(calls: list[Call]) -> None:
@@ -224,7 +262,9 @@ def mark_wrong_gets(calls: list[Call]) -> None:
             call.outcome = "wrong"
 
 
-def run_calls(parameters: Parameters, calls_by_host: list[list[Call]]) -> list[list[Call]]:
+def run_calls(
+    parameters: Parameters, calls_by_host: list[list[Call]], signals: Sequence[ScheduledSignal] = ()
+) -> LoadResult:
     """Preloads every key from separate processes, runs the calls, and returns their results."""
     host_count = len(calls_by_host)
     calls = [call for host_calls in calls_by_host for call in host_calls]
@@ -236,12 +276,13 @@ def run_calls(parameters: Parameters, calls_by_host: list[list[Call]]) -> list[l
     pattern = ValuePattern(len(sets), parameters.max_size_bytes)
     preload_by_host = [preload[index::host_count] for index in range(host_count)]
     run_processes(parameters, pattern, preload_by_host, processes_per_host=1, threads_per_process=4)
-    results = run_processes(
+    result = run_processes(
         parameters,
         pattern,
         calls_by_host,
         parameters.process_count // host_count,
         max(parameters.thread_count // parameters.process_count, 1),
+        signals,
     )
-    mark_wrong_gets(preload + [call for host_calls in results for call in host_calls])
-    return results
+    mark_wrong_gets(preload + [call for host_calls in result.calls_by_host for call in host_calls])
+    return result

@@ -1,11 +1,13 @@
 """The network profile of `stripecache bench`, files as values, and servers that are running."""
 
+import csv
 import json
 import os
 import shutil
 import signal
 import subprocess
 import sys
+from collections import defaultdict
 from pathlib import Path
 
 import pytest
@@ -13,6 +15,7 @@ from test_bench import SMALL_LOAD, assert_every_call_succeeded, run_bench
 
 from harness import EXECUTABLE, run_stripecache, wait_until
 
+BENCHMARKS = Path(__file__).resolve().parents[2] / "benchmarks"
 NETWORK = ["--profile=network", "--nodes=8", "--memory=200MB", "--max-size=256KiB"]
 NETWORK += ["--link-rate=20Mbit", "--client-hosts=2", *SMALL_LOAD]
 
@@ -126,7 +129,7 @@ def test_trace_sends_each_call_over_the_link_of_its_host(tmp_path):
     "backend", ["stripecache", pytest.param("memcached", marks=requires_memcached)]
 )
 def test_python_load_runs_on_every_client_host(backend):
-    script = Path(__file__).resolve().parents[2] / "benchmarks/network_python_load.py"
+    script = BENCHMARKS / "network_python_load.py"
     load = ["--processes=4", "--threads=8", "--max-size=16KiB", "--link-load=0.2", "--skip-preload"]
     network = [argument for argument in NETWORK if not argument.startswith("--max-size")]
     report = run_bench(
@@ -135,6 +138,45 @@ def test_python_load_runs_on_every_client_host(backend):
     assert report["get"]["count"] > 0
     assert [report["get"][name] for name in ("wrong", "misses", "errors")] == [0, 0, 0]
     assert report["set"]["errors"] == 0
+
+
+@requires_namespaces
+@pytest.mark.release_only
+def test_python_workload_survives_paused_and_killed_nodes_and_clients():
+    load = ["--processes=4", "--threads=4", "--min-size=8MiB", "--max-size=8MiB", "--skip-preload"]
+    load += ["--link-rate=1Gbit", "--link-load=0.3", "--warm-up=0s", "--duration=1s"]
+    command = f"--run={sys.executable} {BENCHMARKS}/host_cache_load.py fan-out --faults=all"
+    report = run_bench("--profile=network", "--nodes=16", "--client-hosts=2", *load, command)
+    assert report["get"]["count"] == 8
+    assert [report["get"][name] for name in ("wrong", "misses", "errors")] == [0, 0, 0]
+
+
+@pytest.mark.parametrize(
+    ("workload", "reusable_fraction"),
+    [
+        ("read-once", 0),
+        ("overwritten", 0),
+        ("reread", 0.47),  # Some sets fall between the two gets.
+        ("fan-out", 7 / 8),
+        ("mixed", 1 / 3),
+        ("mixed-reread", 1 / 3),
+    ],
+)
+def test_generated_trace_has_its_load_and_reusable_bytes(tmp_path, workload, reusable_fraction):
+    command = [BENCHMARKS / "host_workloads.py", workload, tmp_path, "--duration-seconds=100"]
+    subprocess.check_call([sys.executable, *command])
+    hosts_by_key = defaultdict(set)
+    total_bytes = reusable_bytes = 0
+    for row in csv.DictReader((tmp_path / "trace.csv").read_text().splitlines()):
+        hosts = hosts_by_key[row["key"]]
+        if row["op"] == "set":
+            hosts.clear()
+            continue
+        total_bytes += int(row["size"])
+        reusable_bytes += int(row["size"]) * (row["host_index"] in hosts)
+        hosts.add(row["host_index"])
+    assert total_bytes == pytest.approx(4 * 100 * 0.4 * 10e9 / 8, rel=0.03)
+    assert reusable_bytes / total_bytes == pytest.approx(reusable_fraction, abs=0.02)
 
 
 def list_processes_with_variable(assignment):
