@@ -86,6 +86,17 @@ struct SenderLevel {
   bool ReadFrom(ByteReader& reader) { return reader.ReadFields(level); }
 };
 
+inline constexpr size_t kMaxSliceCount = 32;
+
+// The sources of a hot chunk. Block b comes from sources[b / segment_block_count % sources.size()],
+// which is a replica or the holder itself.
+struct ReplicaSlices {
+  uint16_t segment_block_count = 0;
+  std::vector<Address> sources;
+
+  STRIPECACHE_FIELDS(segment_block_count, sources)
+};
+
 struct ReadReply {
   // Present if the member answered in a newer epoch than the request's.
   std::optional<GroupConfiguration> newer_configuration;
@@ -97,8 +108,11 @@ struct ReadReply {
   std::optional<std::vector<uint64_t>> block_checksums;
   // Present instead of the payload if the selected chunk is hot: read it from this replica.
   std::optional<Address> replica;
+  // Replaces `replica` if each replica has a part of the chunk. Requires FeatureLevel::kLevel4.
+  std::optional<ReplicaSlices> replica_slices;
 
-  STRIPECACHE_FIELDS(newer_configuration, record, held_chunks, block_checksums, replica)
+  STRIPECACHE_FIELDS(newer_configuration, record, held_chunks, block_checksums, replica, kAppended,
+                     replica_slices)
 };
 
 // Unlike other requests, a read from an older epoch is answered in the receiver's epoch if the
@@ -180,9 +194,10 @@ struct ReadChunkRequest {
   bool is_background = false;
   bool omits_checksums = false;  // The reader has them from an earlier reply.
   uint32_t reader_id = 0;        // As in ReadRequest.
+  bool is_fill = false;          // The sender is a replica.
 
   STRIPECACHE_FIELDS(group, key, chunk, offset, size, is_background, kAppended, omits_checksums,
-                     kAppended, reader_id)
+                     kAppended, reader_id, kAppended, is_fill)
   KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kRead, key}; }
 };
 
@@ -199,8 +214,12 @@ struct ReadReplicaRequest {
   // Truncated at the end of the chunk. The first release ignores both, and sends the whole chunk.
   uint64_t offset = 0;
   uint64_t size = UINT64_MAX;
+  // As in ReplicaSlices. The range ends with its segment. With 0, the replica has the whole chunk.
+  uint16_t segment_block_count = 0;
+  uint16_t slice_count = 1;
 
-  STRIPECACHE_FIELDS(group, key, chunk, holder, kAppended, offset, size)
+  STRIPECACHE_FIELDS(group, key, chunk, holder, kAppended, offset, size, kAppended,
+                     segment_block_count, slice_count)
   KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kRead, key}; }
 };
 

@@ -95,6 +95,9 @@ void DrawMaintenance(Chooser& chooser, bool has_early_fences, NodeOptions& node)
                          .min_reads_per_second = 2,
                          .min_bytes_per_second = 1,
                          .overload_bytes_per_second = 100,
+                         .burst_bytes_per_second = 1e5,
+                         .burst_read_count = 1,
+                         .max_copy_count = 1,
                          .chunk_bytes_fraction = 100,
                          .idle_timeout = 300ms};
   }

@@ -98,7 +98,8 @@ PayloadReceiver ReadOperation::HandleAnswer(const RecordQuorum::Answer& answer) 
   if (!index) return {};
   // The payload and the replica belong to the stripe of the peer's own record.
   const bool is_same_stripe = reply.record && reply.record->stripe == transfer_->GetStripe();
-  transfer_->AddHolder(*index, answer.member, is_same_stripe ? reply.replica : std::nullopt);
+  transfer_->AddHolder(*index, answer.member);
+  if (is_same_stripe) transfer_->AddReplicas(*index, answer.member, reply);
   if (!is_same_stripe || !reply.block_checksums) return {};
   return transfer_->AcceptPrefix(*index, answer.member, answer.call, answer.request_time,
                                  *std::move(reply.block_checksums), answer.payload_size);

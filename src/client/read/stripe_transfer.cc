@@ -161,7 +161,7 @@ void StripeTransfer::RegisterWithHolders() {
   while (const ChunkMask chunks = unregistered_chunks_ & sources_.GetRequestableChunks()) {
     const int chunk_index = std::countr_zero(chunks);
     unregistered_chunks_ &= ~(1U << chunk_index);
-    SendNotice(environment_, sources_[sources_.ChooseSource(chunk_index)].holder.address,
+    SendNotice(environment_, sources_[sources_.ChooseSource(chunk_index, 0)].holder.address,
                ReadChunkRequest{.group = options_.group,
                                 .key = options_.key,
                                 .chunk = GetChunkId(chunk_index),
@@ -228,9 +228,10 @@ bool StripeTransfer::SendNextRequest(uint64_t max_bytes) {
     if (!request.is_late && IsOvertaken(request))
       availability.postponed |= 1U << request.run.chunk_index;
   }
-  const std::optional<BlockRun> run = ChooseRun(availability, max_bytes / kBlockBytes);
+  std::optional<BlockRun> run = ChooseRun(availability, max_bytes / kBlockBytes);
   if (!run) return false;
-  const size_t source_index = sources_.ChooseSource(run->chunk_index);
+  const size_t source_index = sources_.ChooseSource(run->chunk_index, run->first_row);
+  run->end_row = std::min(run->end_row, sources_[source_index].GetEndRow(run->first_row));
   // Another source of the chunk may have a late request for the same memory.
   CancelRequests(1U << run->chunk_index, run->first_row, run->end_row);
   const auto request = AddRequest(source_index, *run, environment_.GetTime());
@@ -243,11 +244,11 @@ bool StripeTransfer::SendNextRequest(uint64_t max_bytes) {
   };
   environment_.CountEvent(source.replica ? "get.replica_read" : "get.block_request");
   if (source.replica) {
-    request->call =
-        StartCall(environment_, *source.replica,
-                  ReadReplicaRequest{options_.group, options_.key, chunk, source.holder.incarnation,
-                                     offset, request->size_bytes},
-                  handle_reply);
+    request->call = StartCall(
+        environment_, *source.replica,
+        ReadReplicaRequest{options_.group, options_.key, chunk, source.holder.incarnation, offset,
+                           request->size_bytes, source.segment_row_count, source.slice_count},
+        handle_reply);
   } else {
     request->call = StartCall(environment_, source.holder.address,
                               ReadChunkRequest{.group = options_.group,
@@ -284,7 +285,7 @@ PayloadReceiver StripeTransfer::AcceptPrefix(int chunk_index, const Member& hold
                          (payload_size < chunk_size_ && payload_size % kBlockBytes == 0));
   if (result_ || !is_valid) return {};
   const BlockRun run{chunk_index, 0, static_cast<uint32_t>(GetBlockCount(payload_size))};
-  const size_t source_index = sources_.AddHolder(chunk_index, holder, std::nullopt);
+  const size_t source_index = sources_.AddHolder(chunk_index, holder);
   if (!plan_.IsUnrequested(run) || sources_[source_index].has_failed) return {};
   CancelRequests(1U << chunk_index, 0, run.end_row);
   sources_[source_index].block_checksums = std::move(block_checksums);

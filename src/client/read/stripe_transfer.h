@@ -48,10 +48,11 @@ class StripeTransfer final : public ScheduledTransfer {
   void SetRanges(std::vector<ValueRange> ranges, bool populates_pages);
   bool HasRanges() const { return assembler_.HasRanges(); }
 
-  // Records that `holder`, and `replica` if present, can supply chunk `chunk_index`.
-  void AddHolder(int chunk_index, const Member& holder,
-                 const std::optional<Address>& replica = {}) {
-    sources_.AddHolder(chunk_index, holder, replica);
+  // Records that `holder` can supply chunk `chunk_index`.
+  void AddHolder(int chunk_index, const Member& holder) { sources_.AddHolder(chunk_index, holder); }
+  // The same for the replicas to which its `reply` redirects the read, if any.
+  void AddReplicas(int chunk_index, const Member& holder, const ReadReply& reply) {
+    sources_.AddReplicas(chunk_index, holder, reply);
   }
   // Names the chunks whose probable holders were asked at `request_time`, and have yet to answer.
   // The transfer replaces them only once they are late.
@@ -121,6 +122,7 @@ class StripeTransfer final : public ScheduledTransfer {
   bool IsOvertaken(const Request& request);
   Duration GetSilenceMargin() const;
   TimePoint GetLastActivityTime(const Request& request);
+  Duration GetReplicaMargin(const Request& request) const;
   TimePoint GetDeadline(const Request& request, Duration margin);
   void RecordCompletion(const Request& request);
   void DetectLateRequests();

@@ -13,6 +13,8 @@ namespace {
 constexpr int kMaxSlowdown = 3;
 // A range read waits at least this long before it reads k+1 times the bytes from other holders.
 constexpr Duration kMinRangeMargin = 20ms;
+// About 10 Gbit/s, for a new client that has not measured its link.
+constexpr Duration kAssumedTimePerByte = 1ns;
 constexpr Duration kReorderingMargin = 300us;
 // One of the probed holders may be the slow one.
 constexpr int kProbedHolderCount = 2;
@@ -40,7 +42,21 @@ TimePoint StripeTransfer::GetLastActivityTime(const Request& request) {
                   environment_.GetLastReceiveTime(sources_[request.source_index].GetAddress()));
 }
 
+// In a broadcast every replica has a queue, and replacements would overload the holder on which the
+// fills depend. Other chunks use the link meanwhile. See journal/broadcast.md.
+Duration StripeTransfer::GetReplicaMargin(const Request& request) const {
+  const Duration block_duration =
+      block_durations_.empty() ? 0s : std::ranges::max(block_durations_);
+  const uint64_t size_bytes = options_.stripe.size_bytes;
+  Duration value_time = scheduler_.GetWindow().GetTransferTime(size_bytes);
+  if (value_time == 0s) value_time = static_cast<int64_t>(size_bytes) * kAssumedTimePerByte;
+  const Duration margin =
+      value_time / 4 + block_duration * static_cast<int64_t>(GetBlockCount(request.size_bytes));
+  return std::min(margin, context_.timeout / 8);
+}
+
 TimePoint StripeTransfer::GetDeadline(const Request& request, Duration margin) {
+  if (sources_[request.source_index].replica) margin += GetReplicaMargin(request);
   const TimePoint silence_deadline = GetLastActivityTime(request) + margin;
   Duration replacement_time{0};
   if (!plan_.IsWholeStripe()) {

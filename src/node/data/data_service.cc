@@ -120,10 +120,12 @@ Payload DataService::SelectChunk(const ReadRequest& request, ReadReply& reply) {
       !request.selection.value_or(ChunkSelection()).IsChunkSelected(stripe, chunk->index)) {
     return {};
   }
-  reply.replica = replica_router_.SelectReplica(request, stripe, chunk->index);
+  replica_router_.RedirectRead(request, chunk->index, reply);
   if (reply.replica || (request.GetAccess() == ReadAccess::kRanges && request.reader_id == 0))
     return {};
-  const uint64_t prefix_size = request.GetPrefixSize(stripe, chunk->index);
+  // A replica fills a slice only once this reader reaches it, so an overwrite must keep the chunk.
+  const uint64_t prefix_size =
+      reply.replica_slices ? 0 : request.GetPrefixSize(stripe, chunk->index);
   if (prefix_size < stripe.GetChunkSize()) readers_.AddReader(*chunk, request.reader_id);
   if (prefix_size == 0) return {};
   auto buffer = context_.chunks.PinChunk(request.header.group, request.key, *chunk);
@@ -156,8 +158,9 @@ void DataService::HandleReadChunk(const ReadChunkRequest& request,
   if (payload_size > 0 && !request.is_background) {
     readers_.RecordRequest(request.chunk, request.reader_id,
                            request.offset + payload_size == size_bytes);
-    // Only the fill of a replica has no size.
-    if (request.size != UINT64_MAX) replica_router_.RecordSentBytes(request.key, payload_size);
+    // A replica of release 0.3.1 omits `is_fill`, and is the only sender to omit the size.
+    if (!request.is_fill && request.size != UINT64_MAX)
+      replica_router_.RecordSentBytes(request.key, payload_size);
   }
   ReadChunkReply reply;
   if (!request.omits_checksums) reply.block_checksums = buffer->block_checksums;

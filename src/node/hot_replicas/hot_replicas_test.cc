@@ -164,6 +164,41 @@ TEST_F(HotReplicasTest, FillsOnceForSimultaneousReaders) {
   EXPECT_EQ(GetStore(FindNode(object, 0)).GetStatistics().sent_bytes, object.chunks[0].size());
 }
 
+TEST_F(HotReplicasTest, ServesTheStartOfAChunkWhileItsFillIsStalled) {
+  StartFilledNodes();
+  const TestObject object = SaveObject("key", 400'000);
+  network.SetMessageFilter([](const SentMessage& message) {
+    return message.request_type == ReadChunkRequest::kType
+               ? MessageFault{.stall_offset = kBlockBytes + 9}
+               : MessageFault();
+  });
+  ReadReplicaRequest request = MakeRequest(object);
+  request.size = kBlockBytes;
+  EXPECT_EQ(ReadReplica(request).payload, object.chunks[0].substr(0, kBlockBytes));
+  request.offset = kBlockBytes;
+  request.size = 1;
+  EXPECT_EQ(ReadReplica(request).status.GetCode(), StatusCode::kUnavailable);
+}
+
+TEST_F(HotReplicasTest, FillsOnlyTheSegmentsOfItsSlice) {
+  StartFilledNodes(20, 8'000'000);
+  const TestObject object = SaveObject("key", 4 * (3 * kBlockBytes + 100));
+  ReadReplicaRequest request = MakeRequest(object);
+  request.segment_block_count = 1;
+  request.slice_count = 2;
+  for (const uint64_t block : {1, 3}) {
+    request.offset = block * kBlockBytes;
+    EXPECT_EQ(ReadReplica(request).payload, object.chunks[0].substr(request.offset, kBlockBytes));
+    network.RunFor(10ms);
+    EXPECT_EQ(GetStore(FindNode(object, 0)).GetStatistics().sent_bytes,
+              object.chunks[0].size() - 2 * kBlockBytes);
+  }
+  for (const uint64_t offset : {4 * kBlockBytes, UINT64_MAX}) {
+    request.offset = offset;
+    EXPECT_EQ(ReadReplica(request).status.GetCode(), StatusCode::kInvalidArgument);
+  }
+}
+
 TEST_F(HotReplicasTest, RefusesReplicasBeyondItsCapacityUntilOthersAreIdle) {
   StartFilledNodes();
   const TestObject object = SaveObject("key", 200'000);  // The capacity is two chunks.

@@ -16,10 +16,8 @@ namespace {
 
 uint64_t ComputeKeyHash(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
 
-bool CanServeChunk(const ReplicaState& replica, const Stripe& stripe) {
-  return stripe.GetChunkSize() <= replica.free_bytes ||
-         std::ranges::count(replica.stripe_ids, stripe.id) > 0;
-}
+// A burst opens a further copy once each of its replicas has this many readers.
+constexpr double kBurstReadsPerReplica = 2;
 
 }  // namespace
 
@@ -44,44 +42,53 @@ std::vector<double> ComputeShares(std::span<const SendRates> nodes, double chunk
 }
 
 ReplicaRouter::ReplicaRouter(NodeContext& context, const ReplicaCache& cache)
-    : context_(context), read_rates_(context.options.hot_replicas) {
+    : context_(context),
+      read_rates_(context.options.hot_replicas),
+      bursts_(context.options.hot_replicas) {
   context.dispatcher.RegisterHandler<GetReplicaStateRequest>(
       [this, &cache](GetReplicaStateRequest, const Responder<GetReplicaStateRequest>& responder) {
         responder.SendReply({MeasureSendRates(), cache.GetFreeBytes(), cache.ListStripeIds()});
       });
 }
 
-std::optional<Address> ReplicaRouter::SelectReplica(const ReadRequest& request,
-                                                    const Stripe& stripe, int index) {
+void ReplicaRouter::RedirectRead(const ReadRequest& request, int index, ReadReply& reply) {
+  const Stripe& stripe = reply.record->stripe;
   const TimePoint now = context_.environment.GetTime();
   const uint64_t key_hash = ComputeKeyHash(request.key);
   const ChunkLoad chunk_load =
       read_rates_.RecordRead(now, key_hash, context_.groups.GetNodes().size());
-  if (chunk_load.share_count <= 1) return std::nullopt;
+  const uint64_t read_bytes =
+      request.GetAccess() == ReadAccess::kWholeValue
+          ? stripe.GetChunkSize() * context_.groups.GetParameters().scale_divisor
+          : static_cast<uint64_t>(chunk_load.bytes_per_read);
+  const bool is_burst = bursts_.RecordRead(now, static_cast<uint64_t>(stripe.id), read_bytes);
+  if (chunk_load.share_count <= 1 && !is_burst) return;
 
-  if (now >= routes_expiry_) {
-    const Duration window = context_.options.hot_replicas.window;
-    routes_.clear();
-    routes_expiry_ = now + window;
-    std::erase_if(loads_,
-                  [&](const auto& entry) { return now - entry.second.request_time > 4 * window; });
+  const HotReplicaOptions& options = context_.options.hot_replicas;
+  Route& route = UpdateRoute(request, stripe, index);
+  double replica_count = static_cast<double>(chunk_load.share_count - 1);
+  double bytes_per_second = chunk_load.GetBytesPerSecond();
+  ++route.read_count;
+  if (is_burst) {
+    context_.environment.CountEvent("hot.burst_read");
+    replica_count = std::max(replica_count, route.read_count / kBurstReadsPerReplica);
+    bytes_per_second = std::max(bytes_per_second, replica_count * options.burst_bytes_per_second);
   }
-  const auto [entry, is_new] = routes_.try_emplace(stripe.id);
-  Route& route = entry->second;
-  if (is_new) route = CreateRoute(ListReplicas(request, stripe, index), stripe, chunk_load);
-
-  // Steps of the golden ratio cover [0, 1) more evenly than random draws do.
-  route.position += 0x9e3779b9;
-  double fraction = std::ldexp(route.position, -32);
-  for (size_t replica = 0; replica < route.replicas.size(); ++replica) {
-    fraction -= route.shares[replica];
-    if (fraction < 0) {
-      context_.environment.CountEvent("hot.redirect");
-      read_rates_.RecordRedirect(key_hash);
-      return route.replicas[replica];
-    }
+  // Replicas join in whole copies, except for the last ones.
+  const auto slice_count = static_cast<double>(route.layout.slice_count);
+  const size_t open_count =
+      std::min(route.replicas.size(),
+               static_cast<size_t>(std::ceil(replica_count / slice_count) * slice_count));
+  std::vector<Address> sources =
+      AssignSources(route, ComputeRouteShares(route, stripe, open_count, bytes_per_second));
+  if (sources.empty()) return;
+  context_.environment.CountEvent("hot.redirect");
+  read_rates_.RecordRedirect(key_hash);
+  if (sources.size() == 1) {
+    reply.replica = sources[0];
+  } else {
+    reply.replica_slices = {route.layout.segment_block_count, std::move(sources)};
   }
-  return std::nullopt;
 }
 
 void ReplicaRouter::RecordSentBytes(std::string_view key, uint64_t size_bytes) {
@@ -89,20 +96,90 @@ void ReplicaRouter::RecordSentBytes(std::string_view key, uint64_t size_bytes) {
                               size_bytes * context_.groups.GetParameters().scale_divisor);
 }
 
-ReplicaRouter::Route ReplicaRouter::CreateRoute(std::vector<Address> replicas, const Stripe& stripe,
-                                                const ChunkLoad& chunk_load) {
-  replicas.resize(std::min(replicas.size(), chunk_load.share_count - 1));
-  Route route{.position = static_cast<uint32_t>(context_.environment.GetRandom())};
-  std::vector<SendRates> rates;
-  for (const Address& address : replicas) {
-    const ReplicaLoad& load = PollReplica(address);
-    if (load.is_silent || !load.state || !CanServeChunk(*load.state, stripe)) continue;
-    route.replicas.push_back(address);
-    rates.push_back(load.state->rates);
+ReplicaRouter::Route& ReplicaRouter::UpdateRoute(const ReadRequest& request, const Stripe& stripe,
+                                                 int index) {
+  const TimePoint now = context_.environment.GetTime();
+  const HotReplicaOptions& options = context_.options.hot_replicas;
+  if (now >= next_sweep_time_) {
+    next_sweep_time_ = now + options.window;
+    const TimePoint cutoff = now - 4 * options.window;
+    absl::erase_if(routes_, [&](const auto& entry) { return entry.second.update_time < cutoff; });
+    std::erase_if(loads_, [&](const auto& entry) { return entry.second.request_time < cutoff; });
   }
-  rates.push_back(MeasureSendRates());
-  route.shares = ComputeShares(rates, chunk_load.GetBytesPerSecond());
+  const bool accepts_slices =
+      std::min(request.sender.level, context_.groups.GetFeatureLevel()) >= FeatureLevel::kLevel4;
+  const auto [entry, is_new] = routes_.try_emplace({stripe.id, accepts_slices});
+  Route& route = entry->second;
+  if (!is_new && now - route.update_time < options.window) return route;
+
+  route = {.replicas = ListReplicas(request, stripe, index), .update_time = now};
+  // The nodes of a cluster are similar, so this node's limit stands for theirs.
+  route.layout = accepts_slices ? ChooseSliceLayout(stripe.GetChunkSize(), route.replicas.size(),
+                                                    options.max_copy_count,
+                                                    context_.store.GetBudget().GetReplicaLimit())
+                                : SliceLayout{.max_slice_bytes = stripe.GetChunkSize()};
+  // Random fractions spread the first reads of each window.
+  const auto draw_fraction = [&] {
+    return std::ldexp(context_.environment.GetRandom(), -64) /
+           static_cast<double>(route.layout.slice_count);
+  };
+  route.replica_read_counts.resize(route.replicas.size());
+  std::ranges::generate(route.replica_read_counts, draw_fraction);
+  route.own_read_count = draw_fraction();
+  // At the start of a burst, this node has its first readers and the fills to serve.
+  if (is_new) route.own_read_count += options.burst_read_count + options.max_copy_count;
   return route;
+}
+
+std::vector<double> ReplicaRouter::ComputeRouteShares(const Route& route, const Stripe& stripe,
+                                                      size_t replica_count,
+                                                      double chunk_bytes_per_second) {
+  // A burst cannot wait for the answers, so a replica counts as similar to this node until then.
+  const ReplicaState assumed_state{MeasureSendRates(),
+                                   context_.store.GetBudget().GetReplicaLimit()};
+  std::vector<size_t> usable_indexes;
+  std::vector<SendRates> rates;
+  for (size_t i = 0; i < replica_count; ++i) {
+    const ReplicaLoad& load = PollReplica(route.replicas[i]);
+    const ReplicaState& state = load.state ? *load.state : assumed_state;
+    const bool has_memory = route.layout.max_slice_bytes <= state.free_bytes ||
+                            std::ranges::count(state.stripe_ids, stripe.id) > 0;
+    if (load.is_silent || !has_memory) continue;
+    usable_indexes.push_back(i);
+    rates.push_back(state.rates);
+  }
+  usable_indexes.push_back(replica_count);
+  rates.push_back(assumed_state.rates);
+  std::vector<double> shares(replica_count + 1);
+  for (size_t i = 0; const double share : ComputeShares(rates, chunk_bytes_per_second)) {
+    shares[usable_indexes[i++]] = share;
+  }
+  return shares;
+}
+
+// Each slice goes to the node that is furthest below its share.
+std::vector<Address> ReplicaRouter::AssignSources(Route& route,
+                                                  std::span<const double> shares) const {
+  const size_t slice_count = route.layout.slice_count;
+  const double slice_fraction = 1 / static_cast<double>(slice_count);
+  std::vector<Address> sources(slice_count, context_.self.address);
+  bool has_replica = false;
+  for (size_t slice = 0; slice < slice_count; ++slice) {
+    double* read_count = &route.own_read_count;
+    double min_load = shares.back() > 0 ? (*read_count + slice_fraction) / shares.back() : HUGE_VAL;
+    for (size_t i = slice; i + 1 < shares.size(); i += slice_count) {
+      if (shares[i] == 0) continue;
+      const double load = (route.replica_read_counts[i] + slice_fraction) / shares[i];
+      if (load >= min_load) continue;
+      min_load = load;
+      read_count = &route.replica_read_counts[i];
+      sources[slice] = route.replicas[i];
+      has_replica = true;
+    }
+    *read_count += slice_fraction;
+  }
+  if (!has_replica) sources.clear();
+  return sources;
 }
 
 const ReplicaRouter::ReplicaLoad& ReplicaRouter::PollReplica(const Address& address) {
@@ -112,10 +189,8 @@ const ReplicaRouter::ReplicaLoad& ReplicaRouter::PollReplica(const Address& addr
   load.request_time = now;
   load.is_silent = std::exchange(load.is_pending, true);
   load.call = StartCall(context_.environment, address, GetReplicaStateRequest(),
-                        [this, &load](const Response<GetReplicaStateRequest>& response) {
+                        [&load](const Response<GetReplicaStateRequest>& response) {
                           if (!response.status.IsOk()) return;
-                          // The current routes omit a replica that had not answered yet.
-                          if (!load.state) routes_.clear();
                           load.state = response.reply;
                           load.is_pending = false;
                         });

@@ -9,8 +9,10 @@
 #include <string_view>
 #include <vector>
 
+#include "node/hot_replicas/burst_detector.h"
 #include "node/hot_replicas/read_rate_tracker.h"
 #include "node/hot_replicas/replica_cache.h"
+#include "node/hot_replicas/slice_layout.h"
 #include "node/node_context.h"
 #include "protocol/maintenance_messages.h"
 
@@ -25,17 +27,21 @@ class ReplicaRouter {
   // Registers the handler of GetReplicaStateRequest, which describes `cache`.
   ReplicaRouter(NodeContext& context, const ReplicaCache& cache);
 
-  // Call for each admitted `request` that selects the node's chunk `index` of `stripe`, or reads
-  // ranges. Returns the replica that should serve it, or nothing if this node should.
-  std::optional<Address> SelectReplica(const ReadRequest& request, const Stripe& stripe, int index);
+  // Call for each admitted `request` that selects the node's chunk `index` of reply.record->stripe,
+  // or reads ranges. Sets reply.replica or reply.replica_slices, unless this node should serve it.
+  void RedirectRead(const ReadRequest& request, int index, ReadReply& reply);
   // Call for the bytes that this node sends to a reader from its own chunk of `key`.
   void RecordSentBytes(std::string_view key, uint64_t size_bytes);
 
  private:
   struct Route {
+    SliceLayout layout;
     std::vector<Address> replicas;
-    std::vector<double> shares;  // Of the replicas, then of this node.
-    uint32_t position = 0;
+    // The recent reads of each replica and of this node, in which a slice counts as its fraction.
+    std::vector<double> replica_read_counts;
+    double own_read_count = 0;
+    double read_count = 0;
+    TimePoint update_time;
   };
   struct ReplicaLoad {
     std::optional<ReplicaState> state;  // Absent until the first reply.
@@ -45,8 +51,12 @@ class ReplicaRouter {
     Handle call;
   };
 
-  Route CreateRoute(std::vector<Address> replicas, const Stripe& stripe,
-                    const ChunkLoad& chunk_load);
+  Route& UpdateRoute(const ReadRequest& request, const Stripe& stripe, int index);
+  // Returns the shares of the first `replica_count` replicas, and then this node's.
+  std::vector<double> ComputeRouteShares(const Route& route, const Stripe& stripe,
+                                         size_t replica_count, double chunk_bytes_per_second);
+  // Returns the source of each slice, or nothing if this node should send the whole chunk.
+  std::vector<Address> AssignSources(Route& route, std::span<const double> shares) const;
   std::vector<Address> ListReplicas(const ReadRequest& request, const Stripe& stripe,
                                     int index) const;
   // Returns what is known of the replica, and asks it again at most once in a window.
@@ -55,8 +65,10 @@ class ReplicaRouter {
 
   NodeContext& context_;
   ReadRateTracker read_rates_;
-  absl::flat_hash_map<StripeId, Route> routes_;
-  TimePoint routes_expiry_;
+  BurstDetector bursts_;
+  // By stripe, and by whether the reader accepts slices.
+  absl::flat_hash_map<std::pair<StripeId, bool>, Route> routes_;
+  TimePoint next_sweep_time_;
   std::map<Address, ReplicaLoad> loads_;
 
   TimePoint sample_time_;

@@ -193,7 +193,8 @@ bool MemoryBudget::LacksFreeMemory() const {
 uint64_t MemoryBudget::GetReplicaLimit() const {
   const auto limit_bytes = static_cast<uint64_t>(options_.hot_replicas.chunk_bytes_fraction *
                                                  static_cast<double>(totals_.chunk_bytes));
-  return std::min(limit_bytes, std::max(GetOverheadAllowance() / 2, kMinShareBytes));
+  return std::min(limit_bytes,
+                  std::max(GetOverheadAllowance() / 2, options_.hot_replicas.min_allowance_bytes));
 }
 
 uint64_t MemoryBudget::GetGraceLimit() const {

@@ -1,0 +1,2 @@
+add_executable(broadcast_experiment broadcast_main.cc)
+target_link_libraries(broadcast_experiment PRIVATE stripecache_simulation)
