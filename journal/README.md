@@ -40,6 +40,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Memory for the heap of a full node](heap-reserve.md)
 - [Bounded callbacks](bounded-callbacks.md)
 - [Spreading hot objects](hot-objects.md)
+- [Spreading a broadcast](broadcast.md)
 - [Quotas and reserves](quotas.md)
 
 ## Reloads and operation

@@ -121,6 +121,7 @@ def test_trace_sends_each_call_over_the_link_of_its_host(tmp_path):
     assert_every_call_succeeded(report)
     assert report["parameters"]["sharing"] == "cache"
     assert [host["pss_bytes"] > 0 for host in report["hosts"]] == [True, True]
+    assert report["hosts"][0]["peak_host_cache_bytes"] > reader["peak_host_cache_bytes"] == 0
 
 
 @requires_namespaces

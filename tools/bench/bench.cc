@@ -127,6 +127,7 @@ class BenchmarkRun {
       ASSIGN_OR_RETURN(measurement_.network->final_counters, network_->ReadCounters());
     }
     RETURN_IF_ERROR(RecordConnectionCount());
+    RecordHostCacheSizes();
     RecordMemoryAndLoads();
     if (options_.HasLinks()) {
       measurement_.redundancy_factors = backend_.FetchRedundancyFactors(workload_.keys);
@@ -174,10 +175,12 @@ class BenchmarkRun {
     return {};
   }
 
-  void RecordSharedMemory() {
-    for (size_t i = 0; i < measurement_.hosts.size(); ++i) {
-      uint64_t& peak_bytes = measurement_.hosts[i].peak_shared_memory_bytes;
-      peak_bytes = std::max(peak_bytes, hosts_[i].ReadSharedMemoryBytes());
+  void RecordHostCacheSizes() {
+    if (measurement_.hosts.empty() || options_.sharing == "none") return;
+    const std::vector<pid_t> pids = load_.GetPids();
+    for (size_t i = 0; i < pids.size(); ++i) {
+      uint64_t& peak_bytes = measurement_.hosts[i % hosts_.size()].peak_host_cache_bytes;
+      peak_bytes = std::max(peak_bytes, ReadHostCacheBytes(pids[i]));
     }
   }
 
@@ -192,8 +195,8 @@ class BenchmarkRun {
     TimePoint sample_time = Clock::now();
     return WaitUntil(
         [&]() -> Result<bool> {
-          RecordSharedMemory();
           if (Clock::now() >= sample_time) {
+            RecordHostCacheSizes();
             RETURN_IF_ERROR(RecordConnectionCount());
             sample_time = Clock::now() + kProgressInterval;
           }

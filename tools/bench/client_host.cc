@@ -3,15 +3,12 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/mount.h>
-#include <sys/statvfs.h>
 
 #include <filesystem>
 #include <future>
 
 namespace stripecache {
 namespace {
-
-constexpr const char* kSharedMemoryPath = "/dev/shm";
 
 Result<FileDescriptor> OpenPath(const char* path) {
   FileDescriptor descriptor(open(path, O_RDONLY | O_CLOEXEC));
@@ -35,12 +32,11 @@ Status ClientHost::CreateNamespaces() {
   }
   // Without MS_SLAVE, the new mount would propagate to the caller's namespace.
   if (mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0 ||
-      mount("tmpfs", kSharedMemoryPath, "tmpfs", MS_NOSUID | MS_NODEV, nullptr) != 0) {
+      mount("tmpfs", "/dev/shm", "tmpfs", MS_NOSUID | MS_NODEV, nullptr) != 0) {
     return MakeSystemError("cannot mount a private /dev/shm for a client host");
   }
   ASSIGN_OR_RETURN(ipc_namespace_, OpenPath("/proc/thread-self/ns/ipc"));
   ASSIGN_OR_RETURN(mount_namespace_, OpenPath("/proc/thread-self/ns/mnt"));
-  ASSIGN_OR_RETURN(shared_memory_directory_, OpenPath(kSharedMemoryPath));
   return {};
 }
 
@@ -66,12 +62,6 @@ std::map<std::string, std::string> ClientHost::GetNamespacePaths() const {
     paths["mnt"] = GetDescriptorPath(mount_namespace_);
   }
   return paths;
-}
-
-uint64_t ClientHost::ReadSharedMemoryBytes() const {
-  struct statvfs usage {};
-  if (fstatvfs(shared_memory_directory_.Get(), &usage) != 0) return 0;
-  return (usage.f_blocks - usage.f_bfree) * usage.f_frsize;
 }
 
 }  // namespace stripecache

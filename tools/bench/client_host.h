@@ -1,7 +1,6 @@
 // A client host whose processes share no memory with those of any other host.
 #pragma once
 
-#include <cstdint>
 #include <map>
 #include <string>
 
@@ -24,16 +23,12 @@ class ClientHost {
   // Returns paths for setns() by the names in /proc/self/ns. Omits the caller's own namespaces.
   std::map<std::string, std::string> GetNamespacePaths() const;
 
-  // Returns the used bytes of the host's /dev/shm, or 0 for the caller's own host.
-  uint64_t ReadSharedMemoryBytes() const;
-
  private:
   Status CreateNamespaces();
 
   NetworkHost network_host_;
   FileDescriptor ipc_namespace_;
   FileDescriptor mount_namespace_;
-  FileDescriptor shared_memory_directory_;
 };
 
 }  // namespace stripecache

@@ -135,7 +135,7 @@ class ReportBuilder {
   Json DescribeHost(size_t host_index) const {
     const HostMeasurement& host = measurement_.hosts[host_index];
     Json description = {{"host_index", host.label},
-                        {"peak_shared_memory_bytes", host.peak_shared_memory_bytes},
+                        {"peak_host_cache_bytes", host.peak_host_cache_bytes},
                         {"pss_bytes", host.pss_bytes}};
     if (!measurement_.network) return description;
     const LinkCounters& first = measurement_.network->initial_counters.client_links[host_index];
@@ -383,7 +383,7 @@ std::string FormatBenchReport(const Json& report) {
   append_line("", FormatFields(report["memory"], {"node_pss_over_logical_bytes"}));
   for (const Json& host : report.value("hosts", Json::array())) {
     append_line("host", FormatFields(host, {"host_index", "link_received_bytes", "link_sent_bytes",
-                                            "peak_shared_memory_bytes", "pss_bytes"}));
+                                            "peak_host_cache_bytes", "pss_bytes"}));
   }
   append_line("balance", FormatFields(report.value("balance", Json()),
                                       {"sent_max_over_mean", "used_max_over_mean"}));

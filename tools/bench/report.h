@@ -19,7 +19,7 @@ struct NetworkMeasurement {
 
 struct HostMeasurement {
   uint32_t label = 0;  // The trace's host_index.
-  uint64_t peak_shared_memory_bytes = 0;
+  uint64_t peak_host_cache_bytes = 0;
   uint64_t pss_bytes = 0;
 };
 

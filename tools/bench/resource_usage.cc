@@ -2,10 +2,12 @@
 
 #include <fmt/core.h>
 #include <sched.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <ctime>
+#include <filesystem>
 #include <fstream>
 #include <string>
 
@@ -66,6 +68,19 @@ uint64_t ReadPssBytes(pid_t pid) {
 
 uint64_t ReadPeakResidentBytes(pid_t pid) {
   return ReadSizeField(fmt::format("/proc/{}/status", pid), "VmHWM:");
+}
+
+uint64_t ReadHostCacheBytes(pid_t pid) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error), end;
+       entry != end; entry.increment(error)) {
+    const std::string target = std::filesystem::read_symlink(*entry, error);
+    struct stat status {};
+    if (target.starts_with("/memfd:stripecache-host-cache") &&
+        stat(entry->path().c_str(), &status) == 0)
+      return status.st_blocks * S_BLKSIZE;
+  }
+  return 0;
 }
 
 }  // namespace stripecache

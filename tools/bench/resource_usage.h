@@ -27,5 +27,7 @@ Duration ReadMachineBusyTime();
 // These return 0 if the process does not exist.
 uint64_t ReadPssBytes(pid_t pid);
 uint64_t ReadPeakResidentBytes(pid_t pid);
+// Of the host cache that the process uses, including the pages that it has not mapped.
+uint64_t ReadHostCacheBytes(pid_t pid);
 
 }  // namespace stripecache
