@@ -17,8 +17,10 @@ BUILD_DIRECTORY = Path(
 )
 EXECUTABLE = BUILD_DIRECTORY / "bin" / "stripecache"
 
-# The scripts measure transfers, which a hit in the host cache would avoid.
-os.environ.setdefault("STRIPECACHE_HOST_CACHE_SIZE", "0")
+# The scripts measure transfers, which a hit in the host cache would avoid. Under `bench --run`,
+# its --sharing has decided.
+if "BENCH_PARAMETERS" not in os.environ:
+    os.environ.setdefault("STRIPECACHE_HOST_CACHE_SIZE", "0")
 # Valkey and memcached run without TLS. `bench --tls` and the variable itself override this.
 os.environ.setdefault("STRIPECACHE_TLS", "off")
 
