@@ -30,10 +30,18 @@ struct LinkTable {
 
   alignas(64) std::atomic<uint64_t> delivered_bytes;
   std::atomic<uint64_t> last_owner_id;
+  // Release 0.3.1 has padding in place of the next five fields.
+  std::atomic<TimePoint> paced_until;          // See LinkScheduler::paced_until_.
+  std::atomic<TimePoint> unqueued_reply_time;  // See LinkWindow::IsUnqueuedDelay.
+  std::atomic<TimePoint> competition_time;     // When transfers last overlapped.
+  std::atomic<uint64_t> stall_bytes;           // See LinkWindow::GetStallBytes.
+  std::atomic<TimePoint> stall_bytes_time;
   // No slot from this index on has been used, so readers skip their cache lines.
   alignas(64) std::atomic<uint64_t> end_slot_index;
   std::array<Slot, 128> slots;
 };
+
+static_assert(sizeof(LinkTable) == 130 * 64, "the layout is that of release 0.3.1");
 
 // All zeros are an empty table.
 struct HostTable {

@@ -24,6 +24,16 @@ constexpr int kRequestsPerMinimumShare = 256;
 constexpr int kMinimumShareDivisor = 32;
 // That of one block on the slowest supported link, with a margin.
 constexpr Duration kMaxRequestTime = 20ms;
+// A process that starts a transfer takes over what another has learned within this time.
+constexpr Duration kStallBytesLifetime = 10s;
+
+// A transfer that has the host's link to itself doubles its requests, from the first size to the
+// second. With fewer than three at once, the link would idle whenever a sender is slow.
+constexpr uint64_t kMinDoubledRequestBytes = 256 * kKiB;
+constexpr uint64_t kLoneRequestBytes = 512 * kKiB;
+constexpr uint64_t kLoneRequestCount = 3;
+// A get that arrives waits longer for such requests, so it ends them for this long.
+constexpr Duration kCompetitionLifetime = 1s;
 
 }  // namespace
 
@@ -39,7 +49,9 @@ void LinkScheduler::Grant::SetSize(uint64_t size_bytes, uint64_t delivered_bytes
 LinkScheduler::LinkScheduler(Environment& environment, LinkTable* table,
                              std::optional<uint64_t> fixed_window_bytes,
                              const LinkScheduler* opposite)
-    : environment_(environment), opposite_(opposite), window_(fixed_window_bytes) {
+    : environment_(environment),
+      opposite_(opposite),
+      window_(fixed_window_bytes, opposite != nullptr) {
   if (table != nullptr) share_.emplace(*table);
 }
 
@@ -49,18 +61,29 @@ void LinkScheduler::RecordDelivery(TimePoint now, uint64_t own_bytes) {
   if (other_bytes > 0) other_progress_time_ = now;
   if (own_bytes > 0) own_progress_time_ = now;
   const uint64_t size_bytes = own_bytes + (is_active_ ? other_bytes : 0);
-  if (is_active_) window_.RecordDelivery(size_bytes, elapsed_time);
+  if (is_active_) {
+    if (share_ && share_->HasUnqueuedReplySince(measured_until_, now))
+      window_.RecordUnqueuedReply();
+    window_.RecordDelivery(size_bytes, elapsed_time);
+    if (share_ && own_bytes > 0) share_->PublishStallBytes(now, window_.GetStallBytes());
+  }
   delivered_bytes_ += size_bytes;
   measured_until_ = std::max(measured_until_, now);
 }
 
 void LinkScheduler::PublishState(TimePoint now) {
-  if (!is_active_) wait_start_time_ = other_progress_time_ = now;
+  if (!is_active_) {
+    wait_start_time_ = other_progress_time_ = now;
+    if (const auto stall_bytes =
+            share_ ? share_->ReadStallBytes(now - kStallBytesLifetime, now) : std::nullopt)
+      window_.SetStallBytes(*stall_bytes);
+  }
   is_active_ = outstanding_bytes_ > 0 || !queue_.empty();
   if (!share_) return;
   if (!is_active_) return share_->ReleaseSlot();
-  const Duration interval = std::clamp(window_.GetTransferTime(kBlockBytes), kMinRenewalInterval,
-                                       LinkShare::kMaxLifetime / kRenewalsPerLifetime);
+  const Duration interval =
+      std::clamp(std::max(window_.GetTransferTime(kBlockBytes), window_.GetRoundTripTime() / 8),
+                 kMinRenewalInterval, LinkShare::kMaxLifetime / kRenewalsPerLifetime);
   share_->PublishState(now, kRenewalsPerLifetime * interval, outstanding_bytes_, demand_);
   ScheduleCheck(now, interval);
 }
@@ -97,6 +120,7 @@ uint64_t LinkScheduler::GrantPrefix(Grant& grant, uint64_t max_bytes) {
   const uint64_t host_bytes = outstanding_bytes_ + ReadCompetition(0).outstanding_bytes;
   uint64_t size_bytes = std::min({window_bytes, burst_bytes + burst_bytes / 2, max_bytes});
   if (host_bytes > 0) {
+    RecordCompetition();
     const uint64_t limit_bytes = std::max(window_bytes + burst_bytes / 2, host_bytes);
     size_bytes = std::min({size_bytes, burst_bytes, limit_bytes - host_bytes, 2 * probable_bytes});
   }
@@ -104,6 +128,27 @@ uint64_t LinkScheduler::GrantPrefix(Grant& grant, uint64_t max_bytes) {
   // No window could fill the first round trip, so counting it would understate the link's rate.
   if (host_bytes == 0) measured_until_ = environment_.GetTime() + window_.GetRoundTripTime();
   return size_bytes;
+}
+
+void LinkScheduler::RecordCompetition() {
+  competition_time_ = environment_.GetTime();
+  if (share_) share_->PublishCompetition(*competition_time_);
+}
+
+// The last requests stay small, so that a late one is noticed and replaced as soon as otherwise.
+bool LinkScheduler::MayUseLoneRequests(TimePoint now, uint64_t request_bytes) {
+  if (opposite_ != nullptr || request_bytes < kMinDoubledRequestBytes ||
+      request_bytes >= kLoneRequestBytes || window_.IsLongPath())
+    return false;
+  const TimePoint start_time = now - kCompetitionLifetime;
+  if ((competition_time_ && *competition_time_ > start_time) ||
+      (share_ && share_->HasCompetitionSince(start_time, now)))
+    return false;
+  if (queue_.size() > 1 || ReadCompetition(0).process_count > 0) {
+    RecordCompetition();
+    return false;
+  }
+  return queue_.front().transfer->GetUnrequestedBytes() >= kLoneRequestCount * kLoneRequestBytes;
 }
 
 void LinkScheduler::RecordValueSize(uint64_t size_bytes) {
@@ -169,23 +214,37 @@ bool LinkScheduler::MayExceedWindow(TimePoint now, const LinkShare::Competition&
 Duration LinkScheduler::ComputeGrantDelay(TimePoint now, uint64_t window_bytes,
                                           uint64_t request_bytes, uint64_t priority) {
   const uint64_t limit_bytes = window_bytes + kBlockBytes;
-  if (outstanding_bytes_ + request_bytes >= limit_bytes) return Duration::max();
+  if (outstanding_bytes_ + request_bytes >= limit_bytes) {
+    window_.RecordFullWindow();
+    return Duration::max();
+  }
   // Distant senders add bursts of their own.
-  const uint64_t queue_bytes = window_.GetMaxQueueSize();
-  const uint64_t burst_bytes = window_bytes > 2 * queue_bytes ? request_bytes : queue_bytes;
-  const Duration burst_time = window_.GetRoundTripTime() * burst_bytes / window_bytes;
+  const Duration burst_time =
+      window_.GetPacingTime(window_.IsLongPath() ? request_bytes : window_.GetMaxQueueSize());
   if (paced_until_ > now + burst_time)
     return std::max(paced_until_ - now - burst_time, kMinCheckDelay);
   const LinkShare::Competition competition = ReadCompetition(priority);
+  window_.RecordProcessCount(competition.process_count + 1);
   const uint64_t other_bytes = competition.outstanding_bytes + competition.more_urgent_bytes;
   const uint64_t total_bytes = outstanding_bytes_ + request_bytes + other_bytes;
   if (other_bytes == 0) other_progress_time_ = now;
+  if (total_bytes - competition.more_urgent_bytes >= limit_bytes) window_.RecordFullWindow();
   const Duration request_time = std::min(window_.GetTransferTime(request_bytes), kMaxRequestTime);
-  if (total_bytes < limit_bytes ||
+  // The pace is the host's, and the more urgent bytes come first in it.
+  const Duration pacing_delay = share_ && window_.IsLongPath() && other_bytes > 0
+                                    ? share_->ReadPacingTime(now, window_.GetRoundTripTime()) -
+                                          burst_time +
+                                          (competition.more_urgent_bytes > 0 ? burst_time : 0s)
+                                    : 0s;
+  if ((total_bytes < limit_bytes && pacing_delay <= 0s) ||
       MayExceedWindow(now, competition, request_time > 0s ? request_time : kMaxRequestTime)) {
     return 0s;
   }
-  // No process wakes another. Each estimates when the bytes ahead of it will have arrived.
+  if (total_bytes < limit_bytes)
+    return std::max(pacing_delay + window_.GetPacingTime(competition.more_urgent_bytes),
+                    kMinCheckDelay);
+  // Each process estimates when the bytes ahead of it will have arrived. A wakeup by the previous
+  // one gained nothing; see journal/host-schedule.md.
   return std::max(
       window_.GetTransferTime(total_bytes - limit_bytes),
       request_time > 0s ? std::max(request_time / 4, kMinCheckDelay) : kMinRenewalInterval);
@@ -195,8 +254,10 @@ Duration LinkScheduler::ComputeGrantDelay(TimePoint now, uint64_t window_bytes,
 void LinkScheduler::RecordGrant(TimePoint now, uint64_t size_bytes) {
   ++grant_count_;
   wait_start_time_ = now;
-  paced_until_ = std::max(paced_until_, now) +
-                 Duration(window_.GetRoundTripTime() * size_bytes / window_.GetSize());
+  const Duration pacing_time = window_.GetPacingTime(size_bytes);
+  paced_until_ = std::max(paced_until_, now) + pacing_time;
+  if (share_ && window_.IsLongPath())
+    share_->AddPacingTime(now, pacing_time, window_.GetRoundTripTime());
 }
 
 void LinkScheduler::IssueGrants() {
@@ -204,10 +265,15 @@ void LinkScheduler::IssueGrants() {
   const TimePoint now = environment_.GetTime();
   RecordDelivery(now, 0);
   demand_ = {};
-  const uint64_t window_bytes = GetWindowSize();
-  const uint64_t request_bytes = window_.GetRequestSize(window_bytes);
+  const uint64_t shared_window_bytes = GetWindowSize();
   while (!queue_.empty()) {
     window_.RecordBacklog();
+    uint64_t window_bytes = shared_window_bytes;
+    uint64_t request_bytes = window_.GetRequestSize(window_bytes);
+    if (MayUseLoneRequests(now, request_bytes)) {
+      window_bytes += (kLoneRequestCount - 1) * (kLoneRequestBytes - request_bytes);
+      request_bytes = kLoneRequestBytes;
+    }
     const QueueEntry& most_urgent = FindMostUrgentEntry();
     const uint64_t priority = ComputePriority(most_urgent);
     if (const Duration delay = ComputeGrantDelay(now, window_bytes, request_bytes, priority);
@@ -237,6 +303,10 @@ void LinkScheduler::IssueGrants() {
 void LinkScheduler::RecordReply(TimePoint request_time, TimePoint now, bool is_idle_round_trip) {
   const Duration delay = now - request_time;
   is_idle_round_trip ? window_.RecordIdleRoundTrip(delay) : window_.RecordReplyDelay(delay);
+  if (window_.IsUnqueuedDelay(delay)) {
+    window_.RecordUnqueuedReply();
+    if (share_) share_->PublishUnqueuedReply(now);
+  }
   if (request_time < latest_answered_request_time_) return;
   latest_answered_request_time_ = request_time;
   latest_reply_delay_ = delay;

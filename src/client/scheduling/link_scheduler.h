@@ -116,6 +116,9 @@ class LinkScheduler {
   const QueueEntry& FindMostUrgentEntry() const;
   uint64_t GetWindowSize() const;
   LinkShare::Competition ReadCompetition(uint64_t priority) const;
+  void RecordCompetition();
+  // Returns whether the only transfer in the queue may replace `request_bytes` with a larger size.
+  bool MayUseLoneRequests(TimePoint now, uint64_t request_bytes);
   // Returns whether to send a request although other processes claim the window.
   bool MayExceedWindow(TimePoint now, const LinkShare::Competition& competition,
                        Duration request_time) const;
@@ -143,6 +146,7 @@ class LinkScheduler {
   TimePoint paced_until_;  // When the granted bytes would all have been requested at an even pace.
   TimePoint other_progress_time_;  // When other processes last received bytes, or claimed none.
   TimePoint own_progress_time_;
+  std::optional<TimePoint> competition_time_;
   std::optional<TimePoint> check_time_;
   Handle check_timer_;
   std::optional<uint64_t> large_value_bytes_;  // A decaying maximum of the recent values' sizes.

@@ -82,6 +82,22 @@ TEST_F(LinkSchedulerTest, ShortGetPassesLongOnes) {
   EXPECT_TRUE(WaitForValue(gets_.front(), long_value));
 }
 
+TEST_F(LinkSchedulerTest, GetUsesLargerRequestsUnlessGetsHaveRecentlyOverlapped) {
+  DisableRandomPieces();
+  const std::string value = StoreValue(30 * kMiB);
+  SimulatedClient& client = AddLinkClient({.bytes_per_second = 4000 * kBytesPerSecondPerMbit});
+  const auto count_requests = [&] {
+    const uint64_t initial_count = network_.GetCounter("get.block_request");
+    EXPECT_EQ(ReadValue(client, value), "hit");
+    return network_.GetCounter("get.block_request") - initial_count;
+  };
+  for (int count = 0; count < 2; ++count) StartGet(client);
+  for (const Get& get : gets_) ASSERT_TRUE(WaitForValue(get, value));
+  const uint64_t small_request_count = count_requests();
+  network_.RunFor(1s);
+  EXPECT_LT(count_requests(), small_request_count * 2 / 3);
+}
+
 TEST_F(LinkSchedulerTest, ShortGetsCannotStarveALongOne) {
   const std::string long_value = StoreValue(2 * kMiB);
   const std::string short_value = MakeValue(512 * kKiB);

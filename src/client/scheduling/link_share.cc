@@ -18,6 +18,11 @@ bool IsLive(TimePoint expiry_time, TimePoint now) {
   return expiry_time > now && expiry_time <= now + 2 * LinkShare::kMaxLifetime;
 }
 
+bool IsBetween(const std::atomic<TimePoint>& shared_time, TimePoint start_time, TimePoint now) {
+  const TimePoint time = shared_time.load(kRelaxed);
+  return time > start_time && time <= now;
+}
+
 }  // namespace
 
 bool LinkShare::OwnsSlot() const {
@@ -77,6 +82,39 @@ uint64_t LinkShare::ExchangeDeliveredBytes(uint64_t own_bytes, Duration elapsed_
   return std::cmp_less_equal(other_bytes / kMaxBytesPerMicrosecond, (elapsed_time + 100us) / 1us)
              ? other_bytes
              : 0;
+}
+
+Duration LinkShare::ReadPacingTime(TimePoint now, Duration max_time) const {
+  const TimePoint paced_until = table_.paced_until.load(kRelaxed);
+  return paced_until > now && paced_until <= now + max_time ? paced_until - now : 0s;
+}
+
+void LinkShare::AddPacingTime(TimePoint now, Duration time, Duration max_time) {
+  table_.paced_until.store(now + ReadPacingTime(now, max_time) + time, kRelaxed);
+}
+
+void LinkShare::PublishUnqueuedReply(TimePoint now) {
+  table_.unqueued_reply_time.store(now, kRelaxed);
+}
+
+bool LinkShare::HasUnqueuedReplySince(TimePoint start_time, TimePoint now) const {
+  return IsBetween(table_.unqueued_reply_time, start_time, now);
+}
+
+void LinkShare::PublishCompetition(TimePoint now) { table_.competition_time.store(now, kRelaxed); }
+
+bool LinkShare::HasCompetitionSince(TimePoint start_time, TimePoint now) const {
+  return IsBetween(table_.competition_time, start_time, now);
+}
+
+void LinkShare::PublishStallBytes(TimePoint now, uint64_t size_bytes) {
+  table_.stall_bytes.store(size_bytes, kRelaxed);
+  table_.stall_bytes_time.store(now, kRelaxed);
+}
+
+std::optional<uint64_t> LinkShare::ReadStallBytes(TimePoint start_time, TimePoint now) const {
+  if (!IsBetween(table_.stall_bytes_time, start_time, now)) return std::nullopt;
+  return table_.stall_bytes.load(kRelaxed);
 }
 
 }  // namespace stripecache

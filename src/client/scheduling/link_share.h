@@ -35,6 +35,18 @@ class LinkShare {
   // Returns what the other processes have received since the previous call, `elapsed_time` ago.
   uint64_t ExchangeDeliveredBytes(uint64_t own_bytes, Duration elapsed_time);
 
+  // Returns the time until the host's grants so far are due at an even pace, at most `max_time`.
+  Duration ReadPacingTime(TimePoint now, Duration max_time) const;
+  void AddPacingTime(TimePoint now, Duration time, Duration max_time);
+
+  void PublishUnqueuedReply(TimePoint now);
+  bool HasUnqueuedReplySince(TimePoint start_time, TimePoint now) const;
+  void PublishCompetition(TimePoint now);
+  bool HasCompetitionSince(TimePoint start_time, TimePoint now) const;
+  void PublishStallBytes(TimePoint now, uint64_t size_bytes);
+  // Returns nothing unless a process has published a size since `start_time`.
+  std::optional<uint64_t> ReadStallBytes(TimePoint start_time, TimePoint now) const;
+
  private:
   bool OwnsSlot() const;
 

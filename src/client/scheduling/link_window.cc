@@ -1,6 +1,7 @@
 #include "client/scheduling/link_window.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "coding/checksum.h"
 
@@ -24,7 +25,24 @@ constexpr uint64_t kMinRoundBytes = 256 * kKiB;
 constexpr Duration kMinRoundTime = 50ms;
 constexpr Duration kMaxDeliveryGap = 20ms;
 constexpr Duration kMaxPathJitter = 8ms;
-constexpr double kMeanOverMinRoundTrip = 1.03;
+
+// The window doubles when it has left the link idle for this long. Its part for stalls decays in
+// eight times as long, so that part stays small while the link is idle for a few percent of the
+// time.
+constexpr Duration kStallGrowthTime = 20ms;
+constexpr Duration kStallDecayTime = 8 * kStallGrowthTime;
+constexpr Duration kMinStallTime = 1ms;
+// A longer gap is a pause or an outage, which no window covers.
+constexpr Duration kMaxStallTime = 150ms;
+constexpr uint64_t kMaxStallBytes = 16 * kMiB;
+
+// On a shorter path, a sender's own window opens within the time of the queue.
+constexpr double kMaxShortPathBytes = 256 * kKiB;
+// Each process has connections of its own, so with more of them each is less often in use.
+constexpr double kSenderPathsPerProcess = 0.25;
+constexpr double kMaxSenderPaths = 8;
+// The fraction of the bandwidth-delay product that a round with a standing queue keeps.
+constexpr double kDrainFactor = 0.94;
 
 }  // namespace
 
@@ -37,10 +55,14 @@ uint64_t LinkWindow::GetMaxQueueSize() const {
 // Larger requests arrive as bursts, and leave more of the window unused between them.
 uint64_t LinkWindow::GetRequestSize(uint64_t window_bytes) const {
   const uint64_t max_bytes = std::max(
-      256 * kKiB,
+      std::max(256 * kKiB, stall_bytes_ / 16),
       fixed_bytes_ ? kMaxRequestBytes : std::min(GetTransferSize(kRequestTime), kMaxRequestBytes));
   return std::clamp(window_bytes / kMinRequestCount, kBlockBytes, max_bytes) / kBlockBytes *
          kBlockBytes;
+}
+
+void LinkWindow::SetStallBytes(uint64_t size_bytes) {
+  if (size_bytes <= kMaxStallBytes) stall_bytes_ = size_bytes;
 }
 
 Duration LinkWindow::GetTransferTime(uint64_t size_bytes) const {
@@ -63,11 +85,48 @@ void LinkWindow::RecordDelivery(uint64_t size_bytes, Duration busy_time) {
   round_.delivered_bytes += size_bytes;
   round_.busy_time += busy_time;
   delivery_gap_ = std::clamp(busy_time, delivery_gap_, kMaxDeliveryGap);
+  current_gap_ += busy_time;
   if (size_bytes == 0 || round_.busy_time == 0s) return;
-  if (round_.delivered_bytes >= std::max(size_bytes_, kMinRoundBytes) ||
+  UpdateStallBytes(size_bytes, std::exchange(current_gap_, 0s));
+  if ((round_.delivered_bytes >= std::max(size_bytes_ + stall_bytes_, kMinRoundBytes) &&
+       round_.busy_time >= round_trip_time_) ||
       round_.busy_time >= std::max(2 * round_trip_time_, kMinRoundTime)) {
     EndRound();
   }
+}
+
+// A link that is the bottleneck delivers continuously, however long its queue is. So unlike a
+// delay, a gap tells a stall from a queue.
+void LinkWindow::UpdateStallBytes(uint64_t size_bytes, Duration gap) {
+  const uint64_t window_bytes = size_bytes_ + stall_bytes_;
+  // Concurrent uploads can all end together.
+  const uint64_t burst_bytes = is_uplink_ ? window_bytes + kBlockBytes : window_bytes / 2;
+  const Duration max_normal_gap = std::max(
+      kMinStallTime,
+      round_trip_time_ + GetTransferTime(std::max({burst_bytes, size_bytes, 2 * kBlockBytes})));
+  const bool is_stall = std::exchange(is_full_, false) && max_rate_ > 0 && gap > max_normal_gap &&
+                        gap <= kMaxStallTime;
+  const Duration idle_time = is_stall ? gap - max_normal_gap : 0s;
+  round_.idle_time += idle_time;
+  stall_bytes_ -= stall_bytes_ * std::min(gap, kStallGrowthTime) / kStallDecayTime;
+  stall_bytes_ += window_bytes * std::min(idle_time, kStallGrowthTime) / kStallGrowthTime;
+  stall_bytes_ = std::min(stall_bytes_, kMaxStallBytes);
+}
+
+// A round may only have read the bytes that arrived during a stall in the previous one, or that
+// waited there for a retransmission.
+double LinkWindow::MeasureRate() {
+  const auto get_rate = [](uint64_t size_bytes, Duration time) {
+    return static_cast<double>(size_bytes) / ToSeconds(time);
+  };
+  const Round previous = std::exchange(previous_round_, round_);
+  const double rate = get_rate(round_.delivered_bytes, round_.busy_time);
+  if (previous.busy_time == 0s) return rate;
+  if (round_.busy_time < kMaxQueueDelay)
+    return std::min(rate, get_rate(previous.delivered_bytes, previous.busy_time));
+  if (!IsLongPath()) return rate;
+  return std::min(rate, get_rate(previous.delivered_bytes + round_.delivered_bytes,
+                                 previous.busy_time + round_.busy_time));
 }
 
 void LinkWindow::EndRound() {
@@ -81,13 +140,10 @@ void LinkWindow::EndRound() {
   const Duration target_delay = round_trip_time_ * 9 / 8 + std::max(kTargetQueueDelay, stall_time);
   const Duration max_queue_delay = std::max(kMaxQueueDelay, 3 * stall_time);
   // Only the minimum tells a queue on the link from a busy node or a late wakeup.
-  const bool has_queue = has_reply && round_.min_reply_delay > target_delay;
+  const bool has_queue =
+      has_reply && round_.min_reply_delay > target_delay && round_.idle_time < round_.busy_time / 8;
 
-  double rate = static_cast<double>(round_.delivered_bytes) / ToSeconds(round_.busy_time);
-  // A short round may only have read the bytes that arrived during a stall in the previous one.
-  if (const double previous_rate = std::exchange(previous_rate_, rate);
-      round_.busy_time < kMaxQueueDelay && previous_rate > 0)
-    rate = std::min(rate, previous_rate);
+  const double rate = MeasureRate();
   const double previous_max_rate = max_rate_;
   // A low rate says nothing about the link if the client had nothing more to request.
   if (rate > previous_max_rate || round_.has_backlog || has_queue) {
@@ -99,8 +155,13 @@ void LinkWindow::EndRound() {
   // The bytes that probe for a higher rate wait in the switch's buffer too.
   const double queue_bytes = (gain - 1) * path_bytes +
                              std::max(max_rate * ToSeconds(max_queue_delay), 2 * kMinWindowBytes);
-  const double max_size = kMeanOverMinRoundTrip * path_bytes +
-                          std::min(queue_bytes, static_cast<double>(GetMaxQueueSize()));
+  // Steps of one queue would take seconds to fill a long path.
+  const bool is_rising = rate > 1.04 * previous_max_rate && round_.has_unqueued_reply;
+  const double max_step_bytes =
+      std::max(static_cast<double>(GetMaxQueueSize()), is_rising ? path_bytes / 8 : 0);
+  const double max_size =
+      (round_.has_unqueued_reply || !IsLongPath() ? 1 : kDrainFactor) * path_bytes +
+      std::min(queue_bytes, max_step_bytes);
 
   auto size = static_cast<double>(size_bytes_);
   if (has_reply) {
@@ -111,9 +172,23 @@ void LinkWindow::EndRound() {
   // longer delay then has another cause, which a smaller window would not remove.
   size = std::max(size, (rate + max_rate) / 2 * ToSeconds(target_delay));
   // The added bytes are requested at once.
-  size = std::min(size, static_cast<double>(size_bytes_ + GetMaxQueueSize()));
+  size = std::min(size, static_cast<double>(size_bytes_) + max_step_bytes);
   size_bytes_ = static_cast<uint64_t>(std::max(std::min(size, max_size), kMinWindowBytes));
+  UpdateSenderBytes(path_bytes);
   round_ = {};
+}
+
+// A full window without a queue on the link means that its bytes wait elsewhere.
+void LinkWindow::UpdateSenderBytes(double path_bytes) {
+  auto size = static_cast<double>(sender_bytes_);
+  if (!round_.has_unqueued_reply) {
+    size *= 0.75;
+  } else if (round_.has_full_window) {
+    size += path_bytes / 4;
+  }
+  const double max_path_count = std::min(kSenderPathsPerProcess * process_count_, kMaxSenderPaths);
+  sender_bytes_ = static_cast<uint64_t>(
+      std::min(size, max_path_count * std::max(path_bytes - kMaxShortPathBytes, 0.0)));
 }
 
 }  // namespace stripecache

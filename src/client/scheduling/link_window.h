@@ -13,16 +13,38 @@ namespace stripecache {
 // The window is about one bandwidth-delay product plus a short queue, and counts the bytes of all
 // processes that share a HostTable. It follows the queueing delay, so it also yields to traffic
 // that it cannot count. It changes once in each round, which is the delivery of one window.
-// journal/transfer-scheduling.md compares other rules.
+//
+// Two further parts are zero while that keeps the link busy. One covers stalls of the client, the
+// nodes or the path, and the other the bytes that wait in distant senders.
+// journal/transfer-scheduling.md and journal/stalls-and-long-paths.md compare other rules.
 class LinkWindow {
  public:
   // The link stays busy while one of this many requests is being replaced by the next.
   static constexpr int kMinRequestCount = 4;
 
-  // See ClientTuning::fixed_window_bytes.
-  explicit LinkWindow(std::optional<uint64_t> fixed_bytes) : fixed_bytes_(fixed_bytes) {}
+  // See ClientTuning::fixed_window_bytes. With `is_uplink`, only whole requests count as delivered.
+  LinkWindow(std::optional<uint64_t> fixed_bytes, bool is_uplink)
+      : fixed_bytes_(fixed_bytes), is_uplink_(is_uplink) {}
 
-  uint64_t GetSize() const { return fixed_bytes_.value_or(size_bytes_); }
+  uint64_t GetSize() const {
+    return fixed_bytes_.value_or(size_bytes_ + stall_bytes_ + sender_bytes_);
+  }
+  uint64_t GetStallBytes() const { return stall_bytes_; }
+  // Takes the value of another process, which has used the link more recently.
+  void SetStallBytes(uint64_t size_bytes);
+  // Returns whether the bandwidth-delay product exceeds the queue, so that requests need a pace.
+  bool IsLongPath() const {
+    return !fixed_bytes_ && GetTransferSize(round_trip_time_) > GetMaxQueueSize();
+  }
+  // Returns the time between two requests of `size_bytes` that spreads a window over a round trip.
+  Duration GetPacingTime(uint64_t size_bytes) const {
+    return Duration(round_trip_time_ * size_bytes /
+                    fixed_bytes_.value_or(size_bytes_ + stall_bytes_));
+  }
+  // Returns whether a reply with this delay has found the link's queue less than half full.
+  bool IsUnqueuedDelay(Duration delay) const {
+    return delay <= round_trip_time_ + GetTransferTime(GetMaxQueueSize() / 2);
+  }
   // Returns the limit on the part of the window that exceeds the bandwidth-delay product. The
   // switch has to buffer that part when a transfer starts.
   uint64_t GetMaxQueueSize() const;
@@ -43,6 +65,14 @@ class LinkWindow {
   void RecordIdleRoundTrip(Duration delay);
   // Records that a transfer had more to request than its first requests covered.
   void RecordBacklog() { round_.has_backlog = true; }
+  // Records that a request had to wait for the window, and not only for its pace.
+  void RecordFullWindow() { is_full_ = round_.has_full_window = true; }
+  // Records that a reply to any process of the host has satisfied IsUnqueuedDelay. The first half
+  // of a round still shows the previous window.
+  void RecordUnqueuedReply() {
+    round_.has_unqueued_reply |= round_.busy_time >= round_trip_time_ / 2;
+  }
+  void RecordProcessCount(int process_count) { process_count_ = process_count; }
   // Records that `size_bytes` arrived within `busy_time`, during which bytes were outstanding.
   void RecordDelivery(uint64_t size_bytes, Duration busy_time);
 
@@ -50,21 +80,36 @@ class LinkWindow {
   struct Round {
     uint64_t delivered_bytes = 0;
     Duration busy_time{0};
+    Duration idle_time{0};  // The part of busy_time for which a full window left the link idle.
     Duration min_reply_delay = Duration::max();
     bool has_backlog = false;
+    bool has_full_window = false;
+    bool has_unqueued_reply = false;
   };
 
+  // `gap` is the time without a delivery that `size_bytes` have ended.
+  void UpdateStallBytes(uint64_t size_bytes, Duration gap);
   void EndRound();
+  // Returns the round's rate in bytes per second.
+  double MeasureRate();
+  void UpdateSenderBytes(double path_bytes);
 
   const std::optional<uint64_t> fixed_bytes_;
+  const bool is_uplink_;
   uint64_t size_bytes_ = 512 * kKiB;
+  uint64_t stall_bytes_ = 0;
+  uint64_t sender_bytes_ = 0;
+  int process_count_ = 1;
+  // Both are since the latest delivery.
+  Duration current_gap_{0};
+  bool is_full_ = false;
   Duration round_trip_time_{0};
   Duration delivery_gap_{0};  // A decaying maximum of the time for which no requested byte arrived.
   Round round_;
+  Round previous_round_;
   std::array<double, 16> recent_rates_{};  // In bytes per second.
   size_t rate_count_ = 0;
   double max_rate_ = 0;
-  double previous_rate_ = 0;
 };
 
 }  // namespace stripecache

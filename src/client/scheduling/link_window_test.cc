@@ -1,0 +1,84 @@
+#include "client/scheduling/link_window.h"
+
+#include <gtest/gtest.h>
+
+namespace stripecache {
+namespace {
+
+// A reader that always has more to request, on an idealized path of 4 Gbit/s.
+class LinkWindowTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kBytesPerMicrosecond = 500;
+  static constexpr uint64_t kPieceBytes = 32 * kKiB;
+
+  static Duration GetLinkTime(uint64_t size_bytes) {
+    return Duration(size_bytes * 1000 / kBytesPerMicrosecond);
+  }
+
+  // Delivers `count` windows, each of which takes at least a round trip plus `stall_time`. Returns
+  // the link's utilization by the last one.
+  double DeliverWindows(int count, Duration stall_time = 0s) {
+    double utilization = 0;
+    for (int index = 0; index < count; ++index) {
+      const uint64_t piece_count = std::max<uint64_t>(window_.GetSize() / kPieceBytes, 1);
+      const Duration link_time = GetLinkTime(piece_count * kPieceBytes);
+      const Duration window_time = std::max(link_time, round_trip_time_ + stall_time);
+      const Duration piece_time = (window_time - stall_time) / piece_count;
+      for (uint64_t piece = 0; piece < piece_count; ++piece) {
+        window_.RecordBacklog();
+        window_.RecordFullWindow();
+        window_.RecordReplyDelay(window_time);
+        if (window_.IsUnqueuedDelay(window_time)) window_.RecordUnqueuedReply();
+        window_.RecordDelivery(kPieceBytes, piece_time + (piece == 0 ? stall_time : 0s));
+      }
+      utilization = ToSeconds(link_time) / ToSeconds(window_time);
+    }
+    return utilization;
+  }
+
+  void SetRoundTripTime(Duration round_trip_time) {
+    round_trip_time_ = round_trip_time;
+    window_.RecordIdleRoundTrip(round_trip_time);
+  }
+
+  LinkWindow window_{std::nullopt, /*is_uplink=*/false};
+  Duration round_trip_time_{0};
+};
+
+TEST_F(LinkWindowTest, BusyLinkKeepsAShortQueue) {
+  SetRoundTripTime(500us);
+  EXPECT_EQ(DeliverWindows(200), 1);
+  EXPECT_LT(GetLinkTime(window_.GetSize()), 3ms);
+  EXPECT_EQ(window_.GetStallBytes(), 0);
+}
+
+TEST_F(LinkWindowTest, GrowsWhileStallsIdleTheLinkAndShrinksAfterwards) {
+  SetRoundTripTime(2ms);
+  DeliverWindows(50);
+  const uint64_t normal_bytes = window_.GetSize();
+  EXPECT_GT(DeliverWindows(50, 20ms), 0.8);
+  DeliverWindows(300);
+  EXPECT_LT(window_.GetSize(), normal_bytes * 5 / 4);
+}
+
+TEST_F(LinkWindowTest, PauseAddsNoBytesForStalls) {
+  SetRoundTripTime(500us);
+  DeliverWindows(50);
+  DeliverWindows(5, 200ms);
+  EXPECT_EQ(window_.GetStallBytes(), 0);
+}
+
+TEST_F(LinkWindowTest, FillsALongPathWithin30RoundTrips) {
+  SetRoundTripTime(30ms);
+  EXPECT_GT(DeliverWindows(30), 0.95);
+  DeliverWindows(100);
+  EXPECT_LT(GetLinkTime(window_.GetSize() - window_.GetMaxQueueSize()), 30ms * 13 / 10);
+}
+
+TEST_F(LinkWindowTest, IgnoresStallBytesOutOfRange) {
+  window_.SetStallBytes(kGiB);
+  EXPECT_EQ(window_.GetStallBytes(), 0);
+}
+
+}  // namespace
+}  // namespace stripecache
