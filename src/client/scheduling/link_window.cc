@@ -36,11 +36,17 @@ constexpr Duration kMinStallTime = 1ms;
 constexpr Duration kMaxStallTime = 150ms;
 constexpr uint64_t kMaxStallBytes = 16 * kMiB;
 
-// On a shorter path, a sender's own window opens within the time of the queue.
-constexpr double kMaxShortPathBytes = 256 * kKiB;
-// Each process has connections of its own, so with more of them each is less often in use.
+// Limits on the bytes that wait in senders, for a core or for TCP's own window.
+constexpr int kMaxSenderRoundTrips = 16;
+constexpr Duration kMaxSenderTime = 24ms;
+constexpr uint64_t kMaxSenderBytes = 8 * kMiB;
+// A long path allows this many bandwidth-delay products instead. Each process has connections of
+// its own, so with more processes each is more often in slow start.
 constexpr double kSenderPathsPerProcess = 0.25;
 constexpr double kMaxSenderPaths = 8;
+// A rate between these multiples of the highest recent one is steady.
+constexpr double kMinSteadyRate = 0.85;
+constexpr double kMinRateGain = 1.04;
 // The fraction of the bandwidth-delay product that a round with a standing queue keeps.
 constexpr double kDrainFactor = 0.94;
 
@@ -70,6 +76,11 @@ Duration LinkWindow::GetTransferTime(uint64_t size_bytes) const {
   return std::chrono::duration_cast<Duration>(static_cast<double>(size_bytes) / max_rate_ * 1s);
 }
 
+bool LinkWindow::IsUnqueuedDelay(Duration delay) const {
+  return delay <= round_trip_time_ + std::min({GetTransferTime(GetMaxQueueSize() / 2),
+                                               2 * round_trip_time_, kMaxPathJitter / 2});
+}
+
 void LinkWindow::RecordReplyDelay(Duration delay) {
   round_.min_reply_delay = std::min(round_.min_reply_delay, delay);
   if (round_trip_time_ == 0s || delay < round_trip_time_) round_trip_time_ = delay;
@@ -85,6 +96,7 @@ void LinkWindow::RecordDelivery(uint64_t size_bytes, Duration busy_time) {
   round_.delivered_bytes += size_bytes;
   round_.busy_time += busy_time;
   delivery_gap_ = std::clamp(busy_time, delivery_gap_, kMaxDeliveryGap);
+  if (is_full_) round_.full_time += busy_time;
   current_gap_ += busy_time;
   if (size_bytes == 0 || round_.busy_time == 0s) return;
   UpdateStallBytes(size_bytes, std::exchange(current_gap_, 0s));
@@ -143,6 +155,7 @@ void LinkWindow::EndRound() {
   const bool has_queue =
       has_reply && round_.min_reply_delay > target_delay && round_.idle_time < round_.busy_time / 8;
 
+  UpdateSenderBytes(max_rate_ * ToSeconds(round_trip_time_));
   const double rate = MeasureRate();
   const double previous_max_rate = max_rate_;
   // A low rate says nothing about the link if the client had nothing more to request.
@@ -156,7 +169,7 @@ void LinkWindow::EndRound() {
   const double queue_bytes = (gain - 1) * path_bytes +
                              std::max(max_rate * ToSeconds(max_queue_delay), 2 * kMinWindowBytes);
   // Steps of one queue would take seconds to fill a long path.
-  const bool is_rising = rate > 1.04 * previous_max_rate && round_.has_unqueued_reply;
+  const bool is_rising = rate > kMinRateGain * previous_max_rate && round_.has_unqueued_reply;
   const double max_step_bytes =
       std::max(static_cast<double>(GetMaxQueueSize()), is_rising ? path_bytes / 8 : 0);
   const double max_size =
@@ -174,21 +187,28 @@ void LinkWindow::EndRound() {
   // The added bytes are requested at once.
   size = std::min(size, static_cast<double>(size_bytes_) + max_step_bytes);
   size_bytes_ = static_cast<uint64_t>(std::max(std::min(size, max_size), kMinWindowBytes));
-  UpdateSenderBytes(path_bytes);
   round_ = {};
 }
 
-// A full window without a queue on the link means that its bytes wait elsewhere.
+// A full window without a queue on the link means that its bytes wait elsewhere. A link with fair
+// queueing lets a reply pass its queue, but then the rate is steady whatever the window.
 void LinkWindow::UpdateSenderBytes(double path_bytes) {
   auto size = static_cast<double>(sender_bytes_);
+  const double rate = static_cast<double>(round_.delivered_bytes) / ToSeconds(round_.busy_time);
   if (!round_.has_unqueued_reply) {
     size *= 0.75;
-  } else if (round_.has_full_window) {
-    size += path_bytes / 4;
+  } else if (rate >= kMinSteadyRate * max_rate_ && rate <= kMinRateGain * max_rate_) {
+    size -= size / 16;
+  } else if (round_.full_time > round_.busy_time * 2 / 3) {
+    size += std::max(path_bytes / 4, static_cast<double>(GetSize()) / 8);
   }
-  const double max_path_count = std::min(kSenderPathsPerProcess * process_count_, kMaxSenderPaths);
+  const double path_count =
+      IsLongPath() ? std::min(kSenderPathsPerProcess * process_count_, kMaxSenderPaths) : 0;
+  const uint64_t max_bytes =
+      std::min(GetTransferSize(std::min(kMaxSenderRoundTrips * round_trip_time_, kMaxSenderTime)),
+               kMaxSenderBytes);
   sender_bytes_ = static_cast<uint64_t>(
-      std::min(size, max_path_count * std::max(path_bytes - kMaxShortPathBytes, 0.0)));
+      std::min(size, std::max(static_cast<double>(max_bytes), path_count * path_bytes)));
 }
 
 }  // namespace stripecache

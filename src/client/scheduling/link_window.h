@@ -15,7 +15,7 @@ namespace stripecache {
 // that it cannot count. It changes once in each round, which is the delivery of one window.
 //
 // Two further parts are zero while that keeps the link busy. One covers stalls of the client, the
-// nodes or the path, and the other the bytes that wait in distant senders.
+// nodes or the path, and the other the bytes that wait in slow senders.
 // journal/transfer-scheduling.md and journal/stalls-and-long-paths.md compare other rules.
 class LinkWindow {
  public:
@@ -41,10 +41,8 @@ class LinkWindow {
     return Duration(round_trip_time_ * size_bytes /
                     fixed_bytes_.value_or(size_bytes_ + stall_bytes_));
   }
-  // Returns whether a reply with this delay has found the link's queue less than half full.
-  bool IsUnqueuedDelay(Duration delay) const {
-    return delay <= round_trip_time_ + GetTransferTime(GetMaxQueueSize() / 2);
-  }
+  // Returns whether a reply with this delay has found the link's queue almost empty.
+  bool IsUnqueuedDelay(Duration delay) const;
   // Returns the limit on the part of the window that exceeds the bandwidth-delay product. The
   // switch has to buffer that part when a transfer starts.
   uint64_t GetMaxQueueSize() const;
@@ -66,7 +64,7 @@ class LinkWindow {
   // Records that a transfer had more to request than its first requests covered.
   void RecordBacklog() { round_.has_backlog = true; }
   // Records that a request had to wait for the window, and not only for its pace.
-  void RecordFullWindow() { is_full_ = round_.has_full_window = true; }
+  void RecordFullWindow() { is_full_ = true; }
   // Records that a reply to any process of the host has satisfied IsUnqueuedDelay. The first half
   // of a round still shows the previous window.
   void RecordUnqueuedReply() {
@@ -80,10 +78,10 @@ class LinkWindow {
   struct Round {
     uint64_t delivered_bytes = 0;
     Duration busy_time{0};
-    Duration idle_time{0};  // The part of busy_time for which a full window left the link idle.
+    Duration full_time{0};  // The part of busy_time with a full window.
+    Duration idle_time{0};  // The part of full_time in which the link was idle.
     Duration min_reply_delay = Duration::max();
     bool has_backlog = false;
-    bool has_full_window = false;
     bool has_unqueued_reply = false;
   };
 

@@ -22,13 +22,16 @@ class LinkWindowTest : public testing::Test {
     for (int index = 0; index < count; ++index) {
       const uint64_t piece_count = std::max<uint64_t>(window_.GetSize() / kPieceBytes, 1);
       const Duration link_time = GetLinkTime(piece_count * kPieceBytes);
-      const Duration window_time = std::max(link_time, round_trip_time_ + stall_time);
+      const Duration window_time =
+          std::max(link_time, round_trip_time_ + stall_time + sender_delay_);
+      const Duration min_reply_delay =
+          link_time < window_time ? round_trip_time_ + stall_time : window_time - sender_delay_;
       const Duration piece_time = (window_time - stall_time) / piece_count;
       for (uint64_t piece = 0; piece < piece_count; ++piece) {
         window_.RecordBacklog();
         window_.RecordFullWindow();
-        window_.RecordReplyDelay(window_time);
-        if (window_.IsUnqueuedDelay(window_time)) window_.RecordUnqueuedReply();
+        window_.RecordReplyDelay(min_reply_delay);
+        if (window_.IsUnqueuedDelay(min_reply_delay)) window_.RecordUnqueuedReply();
         window_.RecordDelivery(kPieceBytes, piece_time + (piece == 0 ? stall_time : 0s));
       }
       utilization = ToSeconds(link_time) / ToSeconds(window_time);
@@ -43,6 +46,7 @@ class LinkWindowTest : public testing::Test {
 
   LinkWindow window_{std::nullopt, /*is_uplink=*/false};
   Duration round_trip_time_{0};
+  Duration sender_delay_{0};  // Of all but the fastest sender.
 };
 
 TEST_F(LinkWindowTest, BusyLinkKeepsAShortQueue) {
@@ -61,6 +65,15 @@ TEST_F(LinkWindowTest, GrowsWhileStallsIdleTheLinkAndShrinksAfterwards) {
   EXPECT_LT(window_.GetSize(), normal_bytes * 5 / 4);
 }
 
+TEST_F(LinkWindowTest, CoversTheMeanReplyTimeIfTheFastestReplyShowsNoQueue) {
+  SetRoundTripTime(2ms);
+  sender_delay_ = 10ms;
+  EXPECT_GT(DeliverWindows(40), 0.95);
+  sender_delay_ = 0s;
+  DeliverWindows(40);
+  EXPECT_LT(GetLinkTime(window_.GetSize()), 5ms);
+}
+
 TEST_F(LinkWindowTest, PauseAddsNoBytesForStalls) {
   SetRoundTripTime(500us);
   DeliverWindows(50);
@@ -72,7 +85,7 @@ TEST_F(LinkWindowTest, FillsALongPathWithin30RoundTrips) {
   SetRoundTripTime(30ms);
   EXPECT_GT(DeliverWindows(30), 0.95);
   DeliverWindows(100);
-  EXPECT_LT(GetLinkTime(window_.GetSize() - window_.GetMaxQueueSize()), 30ms * 13 / 10);
+  EXPECT_LT(GetLinkTime(window_.GetSize()), 30ms * 3 / 2);
 }
 
 TEST_F(LinkWindowTest, IgnoresStallBytesOutOfRange) {
