@@ -56,7 +56,8 @@ expect_result pass checkpoint SET EVICT MERGE
 expect_result fail checkpoint SET MERGE NOTIFY_WITHOUT_QUORUM
 expect_result fail checkpoint SET MERGE NOTIFY_BEFORE_INSTALL
 expect_result fail checkpoint SET SECOND_SET NO_RESERVATION
-expect_result fail checkpoint SET CHECKPOINT_COUNT=1 UPLOAD_BEFORE_RESERVATION
+expect_result fail checkpoint SET CHECKPOINT_COUNT=1 KEEP_STRIPE_AFTER_SECOND_ROUND
+expect_result fail checkpoint SET SECOND_SET IGNORE_CLOCKS_AFTER_UPLOAD
 expect_result fail checkpoint SET CHECKPOINT_COUNT=1 FENCE_WRITE_BACK
 expect_result fail checkpoint DELETE GET CHECKPOINT_COUNT=1 ONLY_CHECK_GETS NO_FLOOR_IN_REPLY
 expect_result fail checkpoint DELETE GET CHECKPOINT_COUNT=2 ONLY_CHECK_GETS NO_FLOOR_IN_STORE

@@ -4,6 +4,7 @@
  * reordering, loss and paused senders.
  *
  * These macros add processes: SET, SECOND_SET or DELETE, GET, EVICT, MERGE, CHECKPOINT_COUNT=1 or 2.
+ * A set uploads at its proposed version during the reservation.
  * Every other macro that is tested with #ifdef removes one rule. spec/check.sh lists them.
  */
 
@@ -104,6 +105,22 @@ inline handle_proposal(member) {
   }
 }
 
+/* The upload raises the clock, possibly before the proposal arrives. */
+inline handle_early_upload(member) {
+  d_step {
+    !is_delete && version > fence[member] ->
+    clock[member] = MAX(clock[member], version);
+    has_chunks[writer] = true;
+    chunk_version[writer] = version
+  }
+}
+
+#ifdef IGNORE_CLOCKS_AFTER_UPLOAD
+#define NEEDS_NO_SECOND_ROUND (version >= highest_clock || has_chunks[writer])
+#else
+#define NEEDS_NO_SECOND_ROUND (version >= highest_clock)
+#endif
+
 inline handle_reservation(member) {
   d_step {
     AWAITS_QUORUM_REPLY(member) ->
@@ -135,17 +152,19 @@ proctype run_writer(bit writer; bit is_delete) {
     :: version = MAKE_VERSION(3, writer, is_delete)
     fi
   }
-#ifdef UPLOAD_BEFORE_RESERVATION
-  atomic { has_chunks[writer] = !is_delete; chunk_version[writer] = clock[0] }
-#endif
   do
   ANY_MEMBER(handle_proposal)
+  ANY_MEMBER(handle_early_upload)
   :: atomic {
        IS_QUORUM(replied) ->
        if
-       :: version > highest_clock -> replied = ALL_MEMBERS /* No second round. */
+       :: NEEDS_NO_SECOND_ROUND -> replied = ALL_MEMBERS
        :: else ->
           version = MAKE_VERSION(GET_COUNTER(highest_clock) + 1, writer, is_delete);
+#ifndef KEEP_STRIPE_AFTER_SECOND_ROUND
+          has_chunks[writer] = false; /* The writer abandons the stripe. */
+          chunk_version[writer] = 0;
+#endif
           replied = 0
        fi;
        highest_clock = 0;
@@ -154,6 +173,7 @@ proctype run_writer(bit writer; bit is_delete) {
   od;
   do
   ANY_MEMBER(handle_reservation)
+  ANY_MEMBER(handle_early_upload)
   :: atomic {
        IS_QUORUM(replied) ->
        replied = 0;
@@ -165,9 +185,13 @@ proctype run_writer(bit writer; bit is_delete) {
        break
      }
   od;
-#ifndef UPLOAD_BEFORE_RESERVATION
-  atomic { has_chunks[writer] = !is_delete; chunk_version[writer] = version }
-#endif
+  /* A complete upload is not repeated, although a checkpoint may have dropped its chunks. */
+  atomic {
+    if
+    :: chunk_version[writer] == 0 -> has_chunks[writer] = !is_delete; chunk_version[writer] = version
+    :: else
+    fi
+  }
   do
   ANY_MEMBER(handle_commit)
   od

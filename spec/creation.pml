@@ -161,7 +161,9 @@ proctype run_creator(bit writer) {
 /* Set. No quorum can omit all its holders, or else it confirms its reservation with the same rules. */
 
 inline handle_reservation(member) {
-  d_step { AWAITS_REPLY(member) -> grant[member] = NO_GRANT; ADD_REPLY(member) }
+  d_step {
+    !CONTAINS(reserved, member) -> grant[member] = NO_GRANT; reserved = reserved | (1 << member)
+  }
 }
 
 inline handle_upload(member) {
@@ -176,15 +178,12 @@ inline handle_upload(member) {
 }
 
 proctype run_set(bit writer) {
-  byte version, replied;
+  byte version, replied, reserved;
   atomic { counter++; version = MAKE_VERSION(0) }
   do
   ANY_MEMBER(handle_reservation)
-  :: atomic { IS_QUORUM(replied) -> replied = 0; break }
-  od;
-  do
   ANY_MEMBER(handle_upload)
-  :: atomic { IS_QUORUM(replied) -> replied = 0; break }
+  :: atomic { IS_QUORUM(reserved) && IS_QUORUM(replied) -> replied = 0; reserved = 0; break }
   od;
   do
   ANY_MEMBER(handle_commit)

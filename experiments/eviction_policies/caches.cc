@@ -101,23 +101,29 @@ class S3FifoPolicy final : public SimulatedPolicy {
 class LearnedPolicy final : public SimulatedPolicy {
  public:
   LearnedPolicy(const std::vector<TraceObject>& objects, double capacity)
-      : objects_(objects), capacity_(capacity), histories_(objects.size()) {}
+      : objects_(objects),
+        capacity_(capacity),
+        histories_(objects.size()),
+        last_use_ticks_(objects.size()) {}
 
   void RecordHit(uint32_t index) override {
-    histories_[index] = policy_.RecordHit(std::to_string(index), {histories_[index]});
+    histories_[index] = policy_.RecordHit(std::to_string(index), GetUsage(index));
+    last_use_ticks_[index] = ConvertToTick(turnovers_);
   }
   void RecordMiss(uint32_t index) override { policy_.RecordMiss(std::to_string(index)); }
   void InsertObject(uint32_t index) override {
     const TraceObject& object = objects_[index];
-    policy_.RecordWrite(object.recompute_cost, object.size_megabytes);
     histories_[index] = {ConvertToTick(turnovers_), policy_.GetGhostCount(std::to_string(index))};
+    policy_.RecordWrite(object.recompute_cost, object.size_megabytes);
+    policy_.RecordNewValue(histories_[index].read_count, object.size_megabytes);
+    last_use_ticks_[index] = histories_[index].access_tick;
     resident_.insert(GetScanPosition(index));
     turnovers_ += object.size_megabytes / capacity_;
     if (!policy_.SetClock(turnovers_)) return;
     std::vector<EvictionPolicy::Sample> samples(
         std::min(EvictionPolicy::kSampleCount, resident_.size()));
     for (EvictionPolicy::Sample& sample : samples) {
-      sample = {{histories_[ScanNextObject(model_cursor_)]},
+      sample = {GetUsage(ScanNextObject(model_cursor_)),
                 static_cast<double>(resident_.size()) / static_cast<double>(samples.size())};
     }
     policy_.UpdateModel(samples);
@@ -126,10 +132,7 @@ class LearnedPolicy final : public SimulatedPolicy {
     for (int count = 0; count < 48; ++count) candidates_.push_back(ScanNextObject(victim_cursor_));
     std::set<std::pair<double, uint32_t>> ranked;
     for (const uint32_t index : std::exchange(candidates_, {})) {
-      const TraceObject& object = objects_[index];
-      ranked.emplace(
-          policy_.GetSavingRate({histories_[index]}, object.recompute_cost) / object.size_megabytes,
-          index);
+      ranked.emplace(policy_.GetSavingRate(GetUsage(index), objects_[index].recompute_cost), index);
     }
     const uint32_t victim = ranked.extract(ranked.begin()).value().second;
     for (const auto& [value, index] : ranked) {
@@ -140,6 +143,9 @@ class LearnedPolicy final : public SimulatedPolicy {
   }
 
  private:
+  ObjectUsage GetUsage(uint32_t index) const {
+    return {histories_[index], false, objects_[index].size_megabytes * 1e6, last_use_ticks_[index]};
+  }
   // A hash in the high half, as the group of a key is, and the index in the low half.
   static uint64_t GetScanPosition(uint32_t index) {
     return std::hash<std::string>()(std::to_string(index)) << 32 | index;
@@ -155,6 +161,7 @@ class LearnedPolicy final : public SimulatedPolicy {
   EvictionPolicy policy_;
   double turnovers_ = 0;
   std::vector<AccessHistory> histories_;
+  std::vector<uint32_t> last_use_ticks_;
   std::set<uint64_t> resident_;
   std::vector<uint32_t> candidates_;
   uint64_t model_cursor_ = 0;

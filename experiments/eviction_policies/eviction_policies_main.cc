@@ -30,14 +30,14 @@ void ReplayTrace(const Trace& trace, std::string_view policy_name, double capaci
   const auto policy = CreatePolicy(policy_name, trace.objects, capacity_megabytes);
   std::vector<bool> is_resident(trace.objects.size());
   double used_megabytes = 0;
-  for (const auto& [index, is_get] : trace.requests) {
+  for (const auto& [index, is_get, is_counted, is_last] : trace.requests) {
     const TraceObject& object = trace.objects[index];
-    if (is_get) {
+    if (is_get && is_counted) {
       all.AddRequest(object.recompute_cost, is_resident[index]);
       if (object.size_megabytes > 32) large.AddRequest(1, is_resident[index]);
-      is_resident[index] ? policy->RecordHit(index) : policy->RecordMiss(index);
     }
-    if (is_resident[index]) continue;
+    if (is_get) is_resident[index] ? policy->RecordHit(index) : policy->RecordMiss(index);
+    if (is_resident[index] || is_last) continue;
     used_megabytes += object.size_megabytes;
     while (used_megabytes > capacity_megabytes) {
       const uint32_t victim = policy->EvictObject();

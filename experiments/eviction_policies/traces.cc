@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <optional>
 #include <random>
 
 namespace stripecache {
@@ -96,6 +97,46 @@ Trace GenerateBackfillTrace(uint32_t capacity, uint64_t seed) {
   return trace;
 }
 
+struct StageShape {
+  const char* name = "";
+  // Of the objects that first fill the cache: how many are read, and how often.
+  double read_share = 0;
+  int read_count = 0;
+  // A partition is requested before it is computed, as by get_or_compute.
+  bool starts_with_get = false;
+  std::optional<TraceShape> history;
+};
+
+// The cache is full of small objects, or has served `history`. Each of three stages then writes
+// larger partitions for 20%, 40% and 60% of the capacity, and the next one reads them all. Only
+// those reads are counted.
+Trace GenerateStageTrace(const StageShape& shape, uint32_t capacity, uint64_t seed) {
+  Trace trace = shape.history ? GenerateTrace(*shape.history, capacity, seed) : Trace();
+  trace.name = shape.name;
+  for (TraceRequest& request : trace.requests) request.is_counted = false;
+  std::mt19937_64 random(seed);
+  const auto set_objects = [&](double capacity_share, double size_megabytes, bool is_get) {
+    const size_t first = trace.objects.size();
+    while (static_cast<double>(trace.objects.size() - first) * size_megabytes <
+           capacity_share * capacity * kMeanObjectMegabytes) {
+      trace.requests.push_back({static_cast<uint32_t>(trace.objects.size()), is_get, false});
+      trace.objects.push_back({size_megabytes});
+    }
+    return first;
+  };
+  if (!shape.history) set_objects(0.99, 4, false);
+  for (uint32_t index = 0; index < trace.objects.size(); ++index) {
+    if (std::uniform_real_distribution<>()(random) < shape.read_share)
+      trace.requests.insert(trace.requests.end(), shape.read_count, {index, true, false});
+  }
+  for (const double stage_number : {1, 2, 3}) {
+    const size_t first = set_objects(0.2 * stage_number, 16 * stage_number, shape.starts_with_get);
+    for (size_t index = first; index < trace.objects.size(); ++index)
+      trace.requests.push_back({static_cast<uint32_t>(index), true, true, true});
+  }
+  return trace;
+}
+
 }  // namespace
 
 std::vector<Trace> GenerateTraces(uint32_t capacity, uint64_t seed) {
@@ -151,9 +192,22 @@ std::vector<Trace> GenerateTraces(uint32_t capacity, uint64_t seed) {
        .max_read_delay = 1},
   };
   std::vector<Trace> traces;
-  traces.reserve(shapes.size() + 1);
+  traces.reserve(shapes.size());
   for (const TraceShape& shape : shapes) traces.push_back(GenerateTrace(shape, capacity, seed));
   traces.push_back(GenerateBackfillTrace(capacity, seed));
+  for (const StageShape& shape : {StageShape{"stages, unread cache"},
+                                  {"stages, 20% read 3x", 0.2, 3},
+                                  {"stages, 60% read once", 0.6, 1},
+                                  {"stages, all read once", 1, 1},
+                                  {"stages, all read twice", 1, 2},
+                                  {"computed stages", 0, 0, true},
+                                  {"computed, 20% read 3x", 0.2, 3, true},
+                                  {.name = "stages after 1 read", .history = shapes[9]},
+                                  {.name = "stages after 1-4 reads", .history = shapes[11]},
+                                  {.name = "stages after zipf 4x", .history = shapes[0]},
+                                  {.name = "stages after zipf, 1 read", .history = shapes[16]}}) {
+    traces.push_back(GenerateStageTrace(shape, capacity, seed));
+  }
   return traces;
 }
 

@@ -15,6 +15,8 @@ struct TraceObject {
 struct TraceRequest {
   uint32_t object_index = 0;
   bool is_get = false;  // A get that misses is followed by a set.
+  bool is_counted = true;
+  bool is_last = false;  // No set follows a miss.
 };
 
 struct Trace {

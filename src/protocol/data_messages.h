@@ -223,6 +223,11 @@ struct ReadReplicaRequest {
   KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kRead, key}; }
 };
 
+// A writer uses a ReserveReply::chunk_credit_bytes for this long.
+inline constexpr Duration kCreditLifetime = 10min;
+// Up to this size, sending a chunk costs about as much as asking for its memory.
+inline constexpr uint64_t kMaxUnclaimedChunkBytes = kKiB;
+
 struct ReserveReply {
   Version previous_clock;
   // Whether the request's lease_id is held here, with no other write to the key since its grant.
@@ -230,9 +235,11 @@ struct ReserveReply {
   // Whether the member has applied precedes_commit, which releases before 0.3.1 ignore.
   bool has_pending_commit = false;
   Duration wall_time{0};  // The member's, since the Unix epoch.
+  // The member has memory for a chunk of this size from each of its writers at once.
+  uint64_t chunk_credit_bytes = 0;
 
   STRIPECACHE_FIELDS(previous_clock, is_lease_valid, kAppended, has_pending_commit, kAppended,
-                     wall_time)
+                     wall_time, kAppended, chunk_credit_bytes)
 };
 
 // Raises the member's clock to at least `version`. Fails with kOverloaded.
@@ -245,21 +252,24 @@ struct ReserveRequest {
   std::string key;
   Version version;
   uint64_t lease_id = 0;     // Not zero if the write stores the result of a leased computation.
-  uint64_t chunk_bytes = 0;  // The expected size of each upload, for admission control.
+  uint64_t chunk_bytes = 0;  // From release 0.3.1: the size of each upload, for its admission.
   // The write has uploaded its chunks. The member lists the key to prefix deletes, unless the write
   // has a lease of which the member is no valid witness.
   bool precedes_commit = false;
-  uint64_t stored_bytes = 0;  // Of the value, so that one beyond its quota is not sent. Or 0.
+  uint64_t stored_bytes = 0;    // Of the value, so that one beyond its quota is not sent. Or 0.
+  bool reports_writer = false;  // Each client sets it once in each kCreditLifetime.
 
   STRIPECACHE_FIELDS(header, key, version, lease_id, chunk_bytes, kAppended, precedes_commit,
-                     kAppended, stored_bytes)
+                     kAppended, stored_bytes, kAppended, reports_writer)
   KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kWrite, key}; }
 };
 
 struct UploadReply {
   bool is_incomplete = false;  // The member lacks other parts of the chunk.
+  // The chunk has no memory yet, but earlier ones have got theirs during max_wait_time.
+  bool is_queued = false;
 
-  STRIPECACHE_FIELDS(kAppended, is_incomplete)
+  STRIPECACHE_FIELDS(kAppended, is_incomplete, kAppended, is_queued)
 };
 
 // Stores the payload as a pending chunk. Repeating it succeeds. Fails with kFenced, kOverloaded,
@@ -280,9 +290,11 @@ struct UploadRequest {
   uint32_t attempt = 0;  // A higher one discards the parts of the earlier ones.
   // Earlier attempts of the set have found too few members. See MemoryBudget::CheckLoweredMemory.
   bool is_last_resort = false;
+  // How long a request without a payload may wait for memory. Absent from release 0.3.1.
+  std::optional<Duration> max_wait_time;
 
   STRIPECACHE_FIELDS(header, key, version, chunk, block_checksums, kAppended, chunk_bytes, offset,
-                     attempt, kAppended, is_last_resort)
+                     attempt, kAppended, is_last_resort, kAppended, max_wait_time)
   KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kWrite, key}; }
 };
 

@@ -568,8 +568,8 @@ MUTATIONS = [
     Mutation(
         "allowance-from-earlier-fault",
         "src/node/maintenance/restore_allocator.cc",
-        "allowance_.EndFault(group); if (substitutes_",
-        "if (substitutes_",
+        "allowance_.EndFault(group); if (const",
+        "if (const",
     ),
     Mutation(
         "allowance-from-one-burst",
@@ -606,6 +606,61 @@ MUTATIONS = [
         "src/node/eviction/substitute_table.cc",
         "!allowance_.IsGrowing(group)) return false;",
         "true) return false;",
+    ),
+    Mutation(
+        "commit-before-reservation",
+        "src/client/write/write_operation.cc",
+        "if (!is_version_reserved_) {",
+        "if (!is_version_reserved_ && !status.IsOk()) {",
+    ),
+    Mutation(
+        "second-round-keeps-stripe",
+        "src/client/write/write_operation.cc",
+        "AbandonUpload(); // Its chunks carry the proposed version.",
+        "record_.version.counter = highest_clock.counter + 1;"
+        " if (writer_) return CheckCaller();",
+    ),
+    Mutation(
+        "own-upload-is-conflict",
+        "src/client/write/write_operation.cc",
+        "record_.version == highest_clock && !writer_",
+        "record_.version == highest_clock",
+    ),
+    Mutation(
+        "upload-without-claim",
+        "src/client/write/upload_credit.h",
+        "if (size_bytes <= kMaxUnclaimedChunkBytes) return true;",
+        "if (size_bytes > 0) return true;",
+    ),
+    Mutation(
+        "credit-ignores-other-writers",
+        "src/node/data/upload_queue.cc",
+        "writer_counts_.AddAmount(now, 1);",
+        "writer_counts_.AddAmount(now, 0);",
+    ),
+    Mutation(
+        "queue-without-preemption",
+        "src/node/data/upload_queue.cc",
+        "kPreemptionDelay = 200ms;",
+        "kPreemptionDelay = 200h;",
+    ),
+    Mutation(
+        "burst-ranks-by-size",
+        "src/node/eviction/eviction_policy.cc",
+        "if (burst_ranking_ && usage",
+        "if (false && burst_ranking_ && usage",
+    ),
+    Mutation(
+        "unread-values-outrank-those-in-use",
+        "src/node/eviction/eviction_policy.cc",
+        "has_unread_surplus_ = surplus_bytes > 0 &&",
+        "has_unread_surplus_ = false && surplus_bytes > 0 &&",
+    ),
+    Mutation(
+        "quota-ranks-by-size",
+        "src/node/eviction/namespace_sampler.cc",
+        "if (purpose == Purpose::kQuota) RankByRecency(samples);",
+        "if (false) RankByRecency(samples);",
     ),
     Mutation(
         "repair-in-arrival-order",

@@ -159,7 +159,7 @@ TEST_F(RegressionTest, MemberThatStoredChunkDespiteErrorReplyDoesNotCountForSeco
   StartCluster(/*slot_count=*/4);
   // The transport resends the upload, and only the copy that fails its checksum is answered.
   bool is_first_upload = true;
-  AddRule({.duplicate_delay = 0s, .corrupt_offset = 0}, [&](const SentMessage& message) {
+  AddRule({.duplicate_delay = 500us, .corrupt_offset = 0}, [&](const SentMessage& message) {
     return message.IsRequest<UploadRequest>() &&
            message.destination == members[0]->member.address &&
            std::exchange(is_first_upload, false);

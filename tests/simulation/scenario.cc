@@ -165,6 +165,8 @@ Scenario DrawScenario(uint64_t seed) {
   if (scenario.fill_percent > 0) DrawFilledCache(chooser, scenario.cluster);
   if (scenario.fill_percent == 100)
     scenario.new_filler_probability = chooser.ChooseValue({0.0, 0.7});
+  // Enough sets at once that their uploads wait for memory.
+  if (scenario.new_filler_probability > 0 && chooser.ChooseOneIn(3)) scenario.max_thread_count = 12;
   return scenario;
 }
 

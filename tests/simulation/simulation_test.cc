@@ -61,8 +61,8 @@ TEST_F(SimulationTest, SeedsKeepPromisesAndReachRareBranches) {
   if (kSeedDivisor > 1) return;
   for (const char* name :
        {"checkpoint.dropped_chunk", "controller.change_inherited", "controller.group_reset",
-        "controller.preempted", "controller.source_released", "data.fenced", "eviction.evicted",
-        "eviction.expired", "get.decode", "get.replica_read", "get.write_back",
+        "controller.preempted", "controller.source_released", "data.fenced", "data.upload_queued",
+        "eviction.evicted", "eviction.expired", "get.decode", "get.replica_read", "get.write_back",
         "repair.allowance_bytes", "repair.copied_chunk", "repair.forwarded_chunk",
         "set.second_reserve_round", "set.spare"}) {
     EXPECT_GT(counters[name], 0) << name;

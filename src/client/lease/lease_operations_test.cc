@@ -400,8 +400,8 @@ TEST_F(PrefixDeleteTest, ResultIsRefusedIfTheNodesStoreNoPendingCommit) {
   for (size_t index = 0; index < nodes_.size(); ++index) {
     processes_[index]->SetRequestCallback(
         [&node = *nodes_[index]](IncomingMessage message, std::shared_ptr<ReplyChannel> channel) {
-          // Removes precedes_commit, which release 0.3.0 does not read.
-          if (message.type == ReserveRequest::kType) message.body.remove_suffix(sizeof(bool));
+          // Removes precedes_commit and the later fields, which release 0.3.0 does not read.
+          if (message.type == ReserveRequest::kType) message.body.remove_suffix(1 + 8 + 1);
           return node.HandleRequest(message, std::move(channel));
         });
   }

@@ -20,6 +20,7 @@
 #include "client/scheduling/link_scheduler.h"
 #include "client/scheduling/node_health.h"
 #include "client/scheduling/upload_scheduler.h"
+#include "client/write/upload_credit.h"
 #include "net/environment.h"
 
 namespace stripecache {
@@ -59,6 +60,7 @@ struct ClientState {
   HedgePolicy hedge_policy;
   LinkScheduler scheduler;
   UploadScheduler uploads;
+  UploadCredit upload_credit;
   BlockIndexCache block_indexes;
   uint64_t last_reader_id = 0;  // Before its truncation to 32 bits.
   // Bounds the requests that wait in connections, where their time counts toward the timeout.

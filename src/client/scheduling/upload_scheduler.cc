@@ -63,9 +63,9 @@ void UploadScheduler::Grant::Release() {
   entry_.RequestGrants();
 }
 
-void UploadScheduler::RecordRoundTrip(Duration duration) {
+void UploadScheduler::RecordRoundTrip(Duration duration, bool was_link_idle) {
   const TimePoint now = environment_.GetTime();
-  link_.RecordReply(now - duration, now, link_.IsLinkIdle());
+  link_.RecordReply(now - duration, now, was_link_idle);
 }
 
 void UploadScheduler::RecordAcknowledgement(uint64_t size_bytes, TimePoint request_time,

@@ -79,8 +79,8 @@ class UploadScheduler {
   const LinkScheduler& GetLink() const { return link_; }
 
   void RecordAcknowledgement(uint64_t size_bytes, TimePoint request_time, TimePoint now);
-  // Records the time of a request without a payload.
-  void RecordRoundTrip(Duration duration);
+  // Records the time of a request without a payload. `was_link_idle` is from when it was sent.
+  void RecordRoundTrip(Duration duration, bool was_link_idle);
   // Returns whether a part sent at or after `time` has been acknowledged, so that the link is not
   // what delays the parts sent before it.
   bool HasDeliveredSince(TimePoint time) const { return latest_delivered_request_time_ >= time; }

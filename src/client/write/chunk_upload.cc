@@ -35,15 +35,33 @@ void ChunkUpload::SendPart(const GroupHeader& header, uint64_t size_bytes,
   part->call = StartCall(
       environment_, address_, request_,
       [this, part, progress_count](Response<UploadRequest> response) {
-        if (response.status.IsOk()) *progress_count += part->size_bytes;
-        HandleResponse(part, response);
+        HandleResponse(part, response, progress_count);
       },
       std::move(payload));
   request_.offset += size_bytes;
 }
 
-void ChunkUpload::HandleResponse(std::list<Part>::iterator part,
-                                 Response<UploadRequest>& response) {
+void ChunkUpload::SendClaim(const GroupHeader& header, Duration max_wait_time,
+                            const std::shared_ptr<std::atomic<uint64_t>>& progress_count) {
+  is_claiming_ = true;
+  request_.max_wait_time = max_wait_time;
+  SendPart(header, 0, progress_count);
+}
+
+void ChunkUpload::HandleResponse(std::list<Part>::iterator part, Response<UploadRequest>& response,
+                                 const std::shared_ptr<std::atomic<uint64_t>>& progress_count) {
+  if (response.status.IsOk()) *progress_count += is_claiming_ ? 1 : part->size_bytes;
+  if (response.status.IsOk() && is_claiming_) {
+    if (response.reply.is_queued) {
+      has_queue_advanced_ = true;
+      SendPart(request_.header, 0, progress_count);
+      parts_.erase(part);
+      return;
+    }
+    is_claiming_ = false;
+    request_.max_wait_time = 0s;
+    busy_start_time_ = environment_.GetTime();
+  }
   if (response.status.IsOk() && part->size_bytes > 0) {
     const TimePoint now = environment_.GetTime();
     scheduler_.RecordAcknowledgement(part->size_bytes, part->request_time, now);
@@ -81,11 +99,13 @@ void ChunkUpload::ReleaseOverdueParts(Duration margin) {
 }
 
 Duration ChunkUpload::GetBusyTime() const {
+  if (IsQueued()) return 0s;
   return earlier_busy_time_ + (parts_.empty() ? 0s : environment_.GetTime() - busy_start_time_);
 }
 
 std::optional<TimePoint> ChunkUpload::GetWaitStartTime() const {
-  return parts_.empty() ? std::nullopt : std::optional(parts_.front().request_time);
+  if (parts_.empty()) return std::nullopt;
+  return parts_.front().request_time + request_.max_wait_time.value_or(0s);
 }
 
 }  // namespace stripecache

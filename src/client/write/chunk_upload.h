@@ -25,6 +25,14 @@ class ChunkUpload {
   // Sends the next `size_bytes`. A part of 0 bytes keeps the upload open on the member.
   void SendPart(const GroupHeader& header, uint64_t size_bytes,
                 const std::shared_ptr<std::atomic<uint64_t>>& progress_count);
+  // Asks for the chunk's memory, before any part. The member may hold the request for
+  // `max_wait_time`, and the upload repeats it while the member's queue advances.
+  void SendClaim(const GroupHeader& header, Duration max_wait_time,
+                 const std::shared_ptr<std::atomic<uint64_t>>& progress_count);
+  // Whether a claim is unanswered, and whether the member may be holding it.
+  bool IsClaiming() const { return is_claiming_; }
+  bool IsQueued() const { return request_.max_wait_time > 0s; }
+  bool HasQueueAdvanced() const { return has_queue_advanced_; }
   // Frees the window of the parts that are `margin` older than twice the latest delay.
   void ReleaseOverdueParts(Duration margin);
 
@@ -34,7 +42,7 @@ class ChunkUpload {
     return !last_request_time_ || GetSentBytes() < request_.chunk_bytes;
   }
   std::optional<TimePoint> GetLastRequestTime() const { return last_request_time_; }
-  // Returns when the oldest unacknowledged part was sent.
+  // Returns when the oldest unacknowledged part was sent, or when the wait of a claim ends.
   std::optional<TimePoint> GetWaitStartTime() const;
   // Returns how long the latest acknowledged part took.
   std::optional<Duration> GetPartDelay() const { return part_delay_; }
@@ -55,7 +63,8 @@ class ChunkUpload {
     Handle call;
   };
 
-  void HandleResponse(std::list<Part>::iterator part, Response<UploadRequest>& response);
+  void HandleResponse(std::list<Part>::iterator part, Response<UploadRequest>& response,
+                      const std::shared_ptr<std::atomic<uint64_t>>& progress_count);
   bool HasPartChanged(const Part& part) const;
 
   Environment& environment_;
@@ -69,6 +78,8 @@ class ChunkUpload {
   std::list<Part> parts_;
   uint64_t acknowledged_bytes_ = 0;
   bool has_source_changed_ = false;
+  bool is_claiming_ = false;
+  bool has_queue_advanced_ = false;
   std::optional<TimePoint> last_request_time_;
   std::optional<Duration> part_delay_;
   TimePoint busy_start_time_;  // When parts_ was last empty.

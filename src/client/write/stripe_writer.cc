@@ -5,6 +5,11 @@
 #include <utility>
 
 namespace stripecache {
+namespace {
+
+constexpr Duration kMaxClaimWaitTime = 1s;
+
+}  // namespace
 
 StripeWriter::StripeWriter(OperationBase& owner, UploadScheduler::Entry& entry, Upload upload,
                            std::function<void(Status)> on_done)
@@ -21,6 +26,12 @@ StripeWriter::StripeWriter(OperationBase& owner, UploadScheduler::Entry& entry, 
   entry_.SetUnsentBytes(chunk_count_ * chunk_bytes_);
   entry_.SetSender(std::bind_front(&StripeWriter::SendNextPart, this));
   AssignChunks();
+  stragglers_.ScheduleCheck(state_.hedge_policy.GetReplyTimeout());
+}
+
+void StripeWriter::ConfirmVersion() {
+  is_version_confirmed_ = true;
+  entry_.RequestGrants();
   stragglers_.ScheduleCheck(state_.hedge_policy.GetReplyTimeout() / 2);
 }
 
@@ -87,12 +98,43 @@ void StripeWriter::StartUpload(size_t target_index, int chunk_index) {
                     .chunk = {upload_.stripe.id, static_cast<uint8_t>(chunk_index)},
                     .chunk_bytes = chunk_bytes_,
                     .attempt = ++upload_count_,
-                    .is_last_resort = upload_.is_last_resort},
+                    .is_last_resort = upload_.is_last_resort,
+                    .max_wait_time = 0s},
       encoder_.GetChunk(chunk_index),
       chunk_index < upload_.stripe.data_chunk_count ? upload_.value_guard : nullptr,
       [this, target_index](ResponseBase& response) {
         HandleResponse(targets_[target_index], response);
       });
+  if (upload_.claims_memory || !overload_.IsOk()) SendClaim(target);
+}
+
+// Until a member is known to be full, a claim is answered at once, so that it can count as late.
+void StripeWriter::SendClaim(Target& target) {
+  if (chunk_bytes_ == 0) return;
+  target.upload->SendClaim(
+      targets_.MakeHeader(target),
+      overload_.IsOk() ? 0s : std::min(kMaxClaimWaitTime, owner_.GetTimeout() / 8),
+      progress_count_);
+}
+
+bool StripeWriter::IsWaitingForMemory() const {
+  if (overload_.IsOk()) return false;
+  uint32_t admitted_mask = acknowledged_mask_;
+  for (const Target& target : targets_) {
+    if (target.upload && !target.upload->IsQueued()) admitted_mask |= 1U << *target.chunk_index;
+  }
+  return std::popcount(admitted_mask) < chunk_count_;
+}
+
+// A chunk on a spare slows its gets and is moved later, so it first waits for its own member.
+void StripeWriter::HandleOverload(Target& target, const Status& status, bool has_waited) {
+  environment_.CountEvent(has_waited ? "set.overloaded" : "set.queued");
+  state_.upload_credit.RecordOverload();
+  overload_ = status;
+  for (Target& other : targets_) {
+    if (other.upload && !other.upload->GetLastRequestTime()) SendClaim(other);
+  }
+  if (!has_waited && chunk_bytes_ > 0) target.state = Target::State::kIdle;
 }
 
 std::vector<StripeWriter::StoredChunk> StripeWriter::ListStoredChunks() const {
@@ -127,14 +169,15 @@ bool StripeWriter::IsPreferredTarget(const Target& target) const {
 // The chunks advance together, and a member that stalls takes only a few parts of the window.
 bool StripeWriter::SendNextPart(uint64_t max_bytes) {
   const uint64_t encoded_bytes = encoder_.GetEncodedBytes();
-  if (owner_.IsDone()) return false;
+  if (owner_.IsDone() || (upload_.claims_memory && !is_version_confirmed_) || IsWaitingForMemory())
+    return false;
   Target* next = nullptr;
   uint64_t unsent_bytes = 0;
   for (Target& target : targets_) {
     if (!IsPreferredTarget(target)) continue;
     const uint64_t offset = target.upload->GetSentBytes();
     unsent_bytes += chunk_bytes_ - offset;
-    if (target.state == Target::State::kUploading &&
+    if (target.state == Target::State::kUploading && !target.upload->IsClaiming() &&
         (offset < encoded_bytes || chunk_bytes_ == 0) &&
         offset - target.upload->GetAcknowledgedBytes() < 3 * max_bytes &&
         (next == nullptr || offset < next->upload->GetSentBytes())) {
@@ -159,6 +202,7 @@ void StripeWriter::HandleResponse(Target& target, ResponseBase& response) {
   const std::unique_ptr<ChunkUpload> upload = std::move(target.upload);
   if (owner_.IsDone()) return;
   const TimePoint now = environment_.GetTime();
+  has_queue_advanced_ |= upload->HasQueueAdvanced();
   target.is_not_ready = response.status.GetCode() == StatusCode::kNotReady;
   if (response.status.IsOk()) {
     // Only repair frees a duplicate. If the writer did too, each could free a different copy.
@@ -172,8 +216,13 @@ void StripeWriter::HandleResponse(Target& target, ResponseBase& response) {
     return;
   }
 
-  owner_.RecordFailure(target.member.address, response);
+  // The chunks of a cancelled write fail their checksums.
+  if (Status status = owner_.GetContext().CheckCancellation(); !status.IsOk())
+    return Finish(std::move(status));
   const StatusCode code = response.status.GetCode();
+  // Having to queue is no reason to look for a newer map.
+  if (code != StatusCode::kOverloaded || upload->IsQueued())
+    owner_.RecordFailure(target.member.address, response);
   if (code == StatusCode::kFenced) return Finish(response.status);
   if (upload->HasSourceChanged()) {
     environment_.CountEvent("set.source_changed");
@@ -189,12 +238,11 @@ void StripeWriter::HandleResponse(Target& target, ResponseBase& response) {
   } else if (code == StatusCode::kStaleEpoch) {
     target.state = Target::State::kIdle;
   } else {
-    if (code == StatusCode::kOverloaded) {
-      environment_.CountEvent("set.overloaded");
-      overload_ = response.status;
-    }
     target.state = Target::State::kBackingOff;
-    if (retry_time_ <= now) retry_time_ = now + backoff_.GetNextDelay();
+    if (code == StatusCode::kOverloaded)
+      HandleOverload(target, response.status, upload->IsQueued());
+    if (target.state == Target::State::kBackingOff && retry_time_ <= now)
+      retry_time_ = now + backoff_.GetNextDelay();
   }
   // After an error reply the member holds no chunk, so it can take any index.
   if (code != StatusCode::kUnavailable) target.chunk_index.reset();
@@ -204,7 +252,10 @@ void StripeWriter::HandleResponse(Target& target, ResponseBase& response) {
 void StripeWriter::CancelWork() {
   stragglers_.CancelCheck();
   encoder_.CancelEncoding();
-  for (Target& target : targets_) target.upload = nullptr;
+  for (Target& target : targets_) {
+    has_queue_advanced_ |= target.upload && target.upload->HasQueueAdvanced();
+    target.upload = nullptr;
+  }
 }
 
 void StripeWriter::Finish(Status status) {

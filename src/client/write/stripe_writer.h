@@ -36,6 +36,7 @@ class StripeWriter {
     TimePoint reserve_time;
     BufferGuard* value_guard = nullptr;  // Null unless `value` is the caller's memory.
     bool is_last_resort = false;         // See UploadRequest.
+    bool claims_memory = false;  // A member gets no bytes until it has memory for its chunk.
   };
 
   // `on_done` runs once, never inside the constructor, and may destroy the writer. Its status is
@@ -45,6 +46,10 @@ class StripeWriter {
   StripeWriter(OperationBase& owner, UploadScheduler::Entry& entry, Upload upload,
                std::function<void(Status)> on_done);
   ~StripeWriter() { entry_.SetSender(nullptr); }
+
+  // Call once the reservation of the version has succeeded. Until then no member counts as late,
+  // and an upload that claims memory sends no bytes.
+  void ConfirmVersion();
 
   // Cancels the uploads, and tells the members to free the chunks. Requires that no commit of the
   // stripe was or will be sent.
@@ -56,6 +61,8 @@ class StripeWriter {
   MemberList ListRefusingMembers() const;
   // Returns a number that grows as bytes are encoded, sent and acknowledged.
   uint64_t GetProgress() const;
+  // Whether a member has admitted other uploads while this one waited.
+  bool HasQueueAdvanced() const { return has_queue_advanced_; }
   // Requires that every chunk is acknowledged.
   uint64_t ComputeObjectChecksum() const { return encoder_.ComputeObjectChecksum(); }
 
@@ -85,6 +92,10 @@ class StripeWriter {
   std::optional<size_t> ChooseTarget(int chunk_index, bool avoids_slow_nodes) const;
   void AssignChunks();
   void StartUpload(size_t target_index, int chunk_index);
+  void SendClaim(Target& target);
+  // Whether a member was full, and some chunk still has no member with memory for it.
+  bool IsWaitingForMemory() const;
+  void HandleOverload(Target& target, const Status& status, bool has_waited);
   // Returns whether the rest of the target's chunk should go to this target.
   bool IsPreferredTarget(const Target& target) const;
   bool SendNextPart(uint64_t max_bytes);
@@ -129,6 +140,8 @@ class StripeWriter {
   TimePoint progress_time_ = start_time_;  // When observed_progress_ last changed.
   Status rejection_;
   Status overload_;
+  bool is_version_confirmed_ = false;
+  bool has_queue_advanced_ = false;
   Backoff backoff_;
   TimePoint retry_time_;
   StragglerDetector stragglers_{environment_, owner_.GetTimeout() / 4,

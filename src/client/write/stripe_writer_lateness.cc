@@ -7,7 +7,7 @@
 namespace stripecache {
 namespace {
 
-constexpr Duration kMaxOverloadWait = 200ms;
+constexpr Duration kMaxOverloadWait = 2s;
 // Shorter than the times after which a member fences a reserved version, and discards idle parts.
 constexpr Duration kFirstKeepaliveDelay = 1s;
 constexpr Duration kKeepaliveInterval = 4s;
@@ -109,6 +109,17 @@ void StripeWriter::CheckTarget(Target& target) {
 void StripeWriter::CheckTargets() {
   if (owner_.IsDone()) return;
   const TimePoint now = environment_.GetTime();
+  const Duration check_interval =
+      std::min(std::max(state_.hedge_policy.GetReplyTimeout() / 2, (now - start_time_) / 16),
+               kMaxCheckInterval);
+  if (!is_version_confirmed_) {
+    // A group without a quorum must not keep the window from other sets.
+    for (Target& target : targets_) {
+      if (target.upload)
+        target.upload->ReleaseOverdueParts(GetUnreachableDelay(owner_.GetContext()));
+    }
+    return stragglers_.ScheduleCheck(check_interval);
+  }
   if (const uint64_t progress = GetProgress(); progress != observed_progress_) {
     observed_progress_ = progress;
     progress_time_ = now;
@@ -117,11 +128,9 @@ void StripeWriter::CheckTargets() {
   for (Target& target : targets_) CheckTarget(target);
   entry_.RequestGrants();
   AssignChunks();
-  // Writers that each hold a part of a full node's upload budget would wait for each other.
-  if (!overload_.IsOk() && now - start_time_ >= kMaxOverloadWait &&
-      std::none_of(targets_.begin(), targets_.end(), [](const Target& target) {
-        return target.state == Target::State::kUploading || target.state == Target::State::kLate;
-      })) {
+  // Members take back no chunk that is well advanced, and those of release 0.3.1 none at all.
+  if (IsWaitingForMemory() &&
+      now - progress_time_ >= std::min(kMaxOverloadWait, owner_.GetTimeout() / 3)) {
     return Finish(overload_);
   }
   if (const int member_count = GetUsableMemberCount(); member_count < chunk_count_) {
@@ -130,9 +139,7 @@ void StripeWriter::CheckTargets() {
                             "only {} members can take one of the {} chunks", member_count,
                             chunk_count_));
   }
-  stragglers_.ScheduleCheck(
-      std::min(std::max(state_.hedge_policy.GetReplyTimeout() / 2, (now - start_time_) / 16),
-               kMaxCheckInterval));
+  stragglers_.ScheduleCheck(check_interval);
 }
 
 bool StripeWriter::IsStalled(const Target& target) const {

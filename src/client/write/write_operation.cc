@@ -99,7 +99,8 @@ uint64_t WriteOperation::GetTransferredBytes() const {
   // Waiting for this process's own workers is not a timeout.
   if (compressor_ && write_.codec != Compression::kNone)
     return environment_.GetTime().time_since_epoch().count();
-  return (entry_ ? entry_->GetQueueProgress() : 0) + (writer_ ? writer_->GetProgress() : 0);
+  return (entry_ ? entry_->GetQueueProgress() : 0) +
+         (writer_ && is_version_reserved_ ? writer_->GetProgress() : 0);
 }
 
 void WriteOperation::Abort(const Status& cause) {
@@ -151,23 +152,28 @@ void WriteOperation::ProposeVersion() {
                      static_cast<uint64_t>(std::max<int64_t>(wall_microseconds, 1)),
                      IsCreationId(write_.lease_id) ? write_.lease_id : environment_.GetRandom()};
   reserve_time_ = environment_.GetTime();
+  was_link_idle_ = state_.uploads.GetLink().IsLinkIdle();
+  is_version_reserved_ = false;
   ReserveVersion(/*is_second_round=*/false);
 }
 
 void WriteOperation::ReserveVersion(bool is_second_round) {
-  const uint64_t size_bytes = write_.value ? GetTotalSize(*write_.value) : 0;
-  const uint64_t chunk_bytes = GetChunkSize(
-      size_bytes,
-      stripecache::ChooseDataChunkCount(
-          size_bytes, parameters_, state_.view.GetConfiguration(group_)->current.slots.size()));
-  SendReservation({.key = write_.key,
-                   .version = record_.version,
-                   .lease_id = write_.lease_id,
-                   .chunk_bytes = chunk_bytes,
-                   .stored_bytes = size_bytes},
-                  [this, is_second_round](const auto& replies) {
-                    HandleReservation(replies, is_second_round);
-                  });
+  SendReservation(
+      {.key = write_.key,
+       .version = record_.version,
+       .lease_id = write_.lease_id,
+       .stored_bytes = write_.value ? GetTotalSize(*write_.value) : 0,
+       .reports_writer = write_.value && state_.upload_credit.ClaimReport(reserve_time_)},
+      [this, is_second_round](const auto& replies) {
+        HandleReservation(replies, is_second_round);
+      });
+  if (CanUploadDuringReservation()) UploadStripe(/*is_version_final=*/is_second_round);
+}
+
+// A creation does not draw its writer id, so only the reservation makes its version unique.
+bool WriteOperation::CanUploadDuringReservation() const {
+  return write_.value && !record_.version.IsCreation() && failed_attempt_count_ == 0 &&
+         ChooseDataChunkCount() == GetPreferredDataChunkCount();
 }
 
 void WriteOperation::SendReservation(
@@ -195,16 +201,23 @@ void WriteOperation::HandleReservation(const std::vector<ReserveReply>& replies,
                                        bool is_second_round) {
   if (!is_second_round) {
     state_.hedge_policy.RecordReplyTime(reservation_->GetReplyTime());
-    state_.uploads.RecordRoundTrip(reservation_->GetReplyTime());
+    state_.uploads.RecordRoundTrip(reservation_->GetReplyTime(), was_link_idle_);
     const WallTime proposal_time{std::chrono::microseconds(record_.version.counter)};
     state_.clock_skew = EstimateClockSkew(proposal_time, replies);
     Version highest_clock;
+    uint64_t credit_bytes = UINT64_MAX;
     for (const ReserveReply& reply : replies) {
       highest_clock = std::max(highest_clock, reply.previous_clock);
+      credit_bytes = std::min(credit_bytes, reply.chunk_credit_bytes);
     }
-    if (record_.version <= highest_clock ||
-        record_.version.generation != highest_clock.generation) {
+    // An upload that overtakes the reservation raises the clock to the proposed version itself.
+    const bool has_conflict = record_.version < highest_clock ||
+                              (record_.version == highest_clock && !writer_) ||
+                              record_.version.generation != highest_clock.generation;
+    state_.upload_credit.RecordReservation(environment_.GetTime(), credit_bytes, has_conflict);
+    if (has_conflict) {
       environment_.CountEvent("set.second_reserve_round");
+      AbandonUpload();  // Its chunks carry the proposed version.
       record_.version.generation = highest_clock.generation;
       record_.version.counter = highest_clock.counter + 1;
       return ReserveVersion(/*is_second_round=*/true);
@@ -212,7 +225,10 @@ void WriteOperation::HandleReservation(const std::vector<ReserveReply>& replies,
   }
   RecordProgress();
   entry_->RecordProgress();
-  if (write_.value && ShouldAwaitMembers()) return RestartAfter(backoff_.GetNextDelay());
+  if (write_.value && ShouldAwaitMembers()) {
+    AbandonUpload();
+    return RestartAfter(backoff_.GetNextDelay());
+  }
   CheckCaller();
 }
 
@@ -222,9 +238,15 @@ void WriteOperation::CheckCaller() {
   Status status = GetContext().CheckCancellation();
   if (status.IsOk() && write_.check_caller) status = write_.check_caller();
   if (!status.IsOk()) return Abort(status);
-  if (write_.value) return UploadStripe();
-  record_.kind = RecordKind::kDeleted;
-  ConfirmCommit();
+  is_version_reserved_ = true;
+  member_wait_deadline_.reset();
+  if (!write_.value) {
+    record_.kind = RecordKind::kDeleted;
+    return ConfirmCommit();
+  }
+  if (upload_status_) return HandleUpload(*std::exchange(upload_status_, std::nullopt));
+  if (!writer_) UploadStripe(/*is_version_final=*/true);
+  if (writer_) writer_->ConfirmVersion();
 }
 
 int WriteOperation::GetPreferredDataChunkCount() const {
@@ -263,7 +285,7 @@ void WriteOperation::RestartAfter(Duration delay) {
   });
 }
 
-void WriteOperation::UploadStripe() {
+void WriteOperation::UploadStripe(bool is_version_final) {
   Stripe& stripe = record_.stripe;
   // The previous attempt had too few members even for the lowest k.
   const bool is_last_resort = stripe.data_chunk_count == 1 && !refusing_members_.empty();
@@ -276,18 +298,31 @@ void WriteOperation::UploadStripe() {
       {.content_type = write_.options.content_type, .uncompressed_bytes = uncompressed_bytes_});
   if (stripe.data_chunk_count < GetPreferredDataChunkCount())
     environment_.CountEvent("set.lowered_k");
-  member_wait_deadline_.reset();
   Result<Buffer> buffer = AllocatePooledBuffer(stripe.GetChunkSize() * stripe.parity_chunk_count);
   if (!buffer.IsOk()) return Abort(buffer.GetStatus());
-  writer_.emplace(
-      *this, *entry_,
-      StripeWriter::Upload{group_, write_.key, record_.version, stripe, *write_.value,
-                           *std::move(buffer), reserve_time_,
-                           uncompressed_bytes_ > 0 ? nullptr : buffer_guard_, is_last_resort},
-      [this](const Status& status) { HandleUpload(status); });
+  const bool claims_memory = !state_.upload_credit.CoversStripe(
+      environment_.GetTime(), stripe, state_.uploads.GetLink().GetWindow().GetSize(),
+      is_version_final);
+  if (claims_memory) environment_.CountEvent("set.claimed_memory");
+  writer_.emplace(*this, *entry_,
+                  StripeWriter::Upload{group_, write_.key, record_.version, stripe, *write_.value,
+                                       *std::move(buffer), reserve_time_,
+                                       uncompressed_bytes_ > 0 ? nullptr : buffer_guard_,
+                                       is_last_resort, claims_memory},
+                  [this](const Status& status) { HandleUpload(status); });
+}
+
+void WriteOperation::AbandonUpload() {
+  if (writer_) writer_->AbandonStripe();
+  writer_.reset();
+  upload_status_.reset();
 }
 
 void WriteOperation::HandleUpload(const Status& status) {
+  if (!is_version_reserved_) {
+    upload_status_ = status;
+    return;
+  }
   if (!status.IsOk()) return HandleFailedAttempt(status);
   RecordProgress();
   record_.stripe.checksum = writer_->ComputeObjectChecksum();
@@ -324,18 +359,18 @@ void WriteOperation::HandleFailedAttempt(const Status& status) {
       break;
     case StatusCode::kOverloaded:
       environment_.CountEvent("set.overload_restart");
-      if (!overload_start_time_) overload_start_time_ = reserve_time_;
+      // A wait in a queue that advances is progress, but the next attempt starts at its end.
+      if (writer_->HasQueueAdvanced()) ++failed_attempt_count_;
+      if (!overload_start_time_ || writer_->HasQueueAdvanced())
+        overload_start_time_ = environment_.GetTime();
       if (environment_.GetTime() - *overload_start_time_ >= timeout_) return Abort(status);
       delay = Duration(environment_.GetRandom() % kMaxOverloadBackoff.count());
       break;
     default:
-      // A cancelled write skips its encoding, so its chunks fail their checksums.
-      const Status cancellation = GetContext().CheckCancellation();
-      return Abort(cancellation.IsOk() ? status : cancellation);
+      return Abort(status);
   }
   if (failed_attempt_count_ == kMaxAttemptCount) return Abort(status);
-  writer_->AbandonStripe();
-  writer_.reset();
+  AbandonUpload();
   RestartAfter(delay);
 }
 

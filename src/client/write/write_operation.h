@@ -1,4 +1,5 @@
-// The state machine of set and delete: reserve a version, upload the chunks, commit the record.
+// The state machine of set and delete: reserve a version while the chunks upload, and commit the
+// record.
 #pragma once
 
 #include <optional>
@@ -70,7 +71,9 @@ class WriteOperation final : public Operation<Result<Version>> {
   int ChooseDataChunkCount() const;
   bool ShouldAwaitMembers();
   void RestartAfter(Duration delay);
-  void UploadStripe();
+  bool CanUploadDuringReservation() const;
+  void UploadStripe(bool is_version_final);
+  void AbandonUpload();
   void HandleUpload(const Status& status);
   void HandleFailedAttempt(const Status& status);
   void ConfirmReservation();
@@ -83,6 +86,9 @@ class WriteOperation final : public Operation<Result<Version>> {
   GroupIndex group_ = 0;
   Record record_;
   TimePoint reserve_time_;
+  bool was_link_idle_ = false;  // At reserve_time_.
+  bool is_version_reserved_ = false;
+  std::optional<Status> upload_status_;  // If the upload has ended before the reservation.
   int failed_attempt_count_ = 0;
   bool has_lost_lease_ = false;
   std::optional<TimePoint> overload_start_time_;

@@ -40,10 +40,58 @@ TEST_F(WriteOperationTest, CheckpointDoesNotFenceTheCommitOfASlowUpload) {
   }
 }
 
-TEST_F(WriteOperationTest, HealthySetTakesThreeRoundTrips) {
+TEST_F(WriteOperationTest, HealthySetTakesTwoRoundTrips) {
   StoreValue(kLargeSize);
-  EXPECT_LT(latency_, 3500us);
+  EXPECT_LT(latency_, 2500us);
   ExpectCompleteStripe(10);
+}
+
+TEST_F(WriteOperationTest, FirstSetOfAClientClaimsMemoryDuringTheReservation) {
+  SimulatedClient& client = AddWarmClient();
+  const std::string value = MakeValue(kLargeSize);
+  const TimePoint start_time = network_.GetTime();
+  ASSERT_TRUE(
+      cluster_.RunOperation<WriteOperation>(client, Write{kKey, Segments{AsBytes(value)}}).IsOk());
+  EXPECT_LT(network_.GetTime() - start_time, 3500us);
+  EXPECT_EQ(network_.GetCounter("set.claimed_memory"), 1);
+}
+
+TEST_F(WriteOperationTest, UploadThatOvertakesTheReservationIsNoConflict) {
+  network_.SetMessageFilter([](const SentMessage& message) {
+    return MessageFault{.extra_delay = message.IsRequest<ReserveRequest>() ? 5ms : 0s};
+  });
+  const std::string value = StoreValue(kSmallSize);
+  EXPECT_EQ(network_.GetCounter("set.second_reserve_round"), 0);
+  EXPECT_EQ(ReadValue(client_, value), "hit");
+}
+
+TEST_F(WriteOperationTest, CompleteUploadWaitsForTheReservation) {
+  const std::string value = StoreValue(kSmallSize);
+  DropRequests<ReserveRequest>();
+  EXPECT_EQ(SetValue("new").GetCode(), StatusCode::kRefused);
+  EXPECT_EQ(ReadValue(client_, value), "hit");
+}
+
+TEST_F(WriteOperationTest, SecondRoundUploadsAgainAndStopsEarlyUploads) {
+  // Another writer's clock is an hour ahead.
+  for (SimulatedNode& node : cluster_.GetNodes()) {
+    Version clock = node.GetStore().GetVersions(0).clock;
+    clock.counter += 1h / 1us;
+    node.GetStore().RaiseVersions(0, {.clock = clock});
+  }
+  uint64_t sent_bytes = 0;
+  network_.SetMessageFilter([&](const SentMessage& message) {
+    if (message.IsRequest<UploadRequest>()) sent_bytes += message.payload_size;
+    return MessageFault();
+  });
+  std::string value;
+  for (int count = 0; count < 10; ++count) value = StoreValue(kSmallSize);
+  EXPECT_LT(latency_, 3500us);
+  EXPECT_EQ(sent_bytes, 11 * 13 * GetChunkSize(kSmallSize, 10));
+  network_.SetMessageFilter(nullptr);
+  network_.RunFor(1min);
+  ExpectCompleteStripe(10);
+  EXPECT_EQ(ReadValue(client_, value), "hit");
 }
 
 TEST_F(WriteOperationTest, SendsTheChunksOfFailedHoldersToSpares) {
@@ -101,10 +149,11 @@ TEST_F(WriteOperationTest, LowersKWhenAMinorityRejectsTheToken) {
 
 TEST_F(WriteOperationTest, OutageOfTheOwnLinkDoesNotLowerK) {
   const std::string value = MakeValue(kLargeSize);
-  WriteOperation write(client_.GetContext(), Write{kKey, Segments{AsBytes(value)}});
+  SimulatedClient& client = AddWarmClient();  // Its first set sends bytes after the reservation.
+  WriteOperation write(client.GetContext(), Write{kKey, Segments{AsBytes(value)}});
   write.Start();
   network_.RunFor(1200us);
-  const Address& address = client_.process.GetAddress();
+  const Address& address = client.process.GetAddress();
   for (size_t position = 0; position < 16; ++position)
     network_.BlockLink(address, GetMember(position).GetAddress());
   network_.RunFor(6s);

@@ -173,6 +173,10 @@ PayloadReceiver DataService::HandleUpload(UploadRequest request,
   const uint64_t size_bytes = responder.GetRequestPayloadSize();
   if (request.chunk_bytes == 0) request.chunk_bytes = size_bytes;
   const auto prepared = PrepareUpload(request, size_bytes);
+  if (prepared.GetCode() == StatusCode::kOverloaded && size_bytes == 0 &&
+      upload_queue_.AddRequest(request, responder)) {
+    return {};
+  }
   if (!prepared.IsOk() || *prepared == nullptr) {
     prepared.IsOk() ? responder.SendReply({}) : responder.SendError(prepared.GetStatus());
     return {};
@@ -224,6 +228,17 @@ PayloadReceiver DataService::HandleUpload(UploadRequest request,
   return {sink, std::move(on_complete), std::move(on_progress)};
 }
 
+bool DataService::ResumeUpload(const UploadRequest& request,
+                               const Responder<UploadRequest>& responder) {
+  if (!context_.groups.AdmitOrReject(request.header, responder)) return true;
+  const auto chunk = PrepareUpload(request, 0);
+  if (chunk.GetCode() == StatusCode::kOverloaded) return false;
+  if (chunk.IsOk() && *chunk != nullptr) partial_chunks_.KeepChunk(*chunk, responder);
+  chunk.IsOk() ? responder.SendReply({.is_incomplete = *chunk != nullptr})
+               : responder.SendError(chunk.GetStatus());
+  return true;
+}
+
 Result<std::shared_ptr<PartialChunk>> DataService::PrepareUpload(const UploadRequest& request,
                                                                  uint64_t size_bytes) {
   RETURN_IF_ERROR(context_.groups.ValidateKey(request.header.group, request.key));
@@ -252,7 +267,7 @@ Result<std::shared_ptr<PartialChunk>> DataService::PrepareUpload(const UploadReq
   uploads_.ReleaseAdmission(request.version.writer_id);
   if (!request.is_last_resort)
     RETURN_IF_ERROR(context_.store.GetBudget().CheckLoweredMemory(request.chunk_bytes));
-  ASSIGN_OR_RETURN(auto buffer, context_.memory.AllocateChunk(request.chunk_bytes));
+  ASSIGN_OR_RETURN(auto buffer, upload_queue_.AllocateChunk(request));
   const size_t block_count = GetBlockCount(request.chunk_bytes);
   buffer->block_checksums.resize(block_count);
   return std::make_shared<PartialChunk>(
@@ -303,7 +318,8 @@ Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
   const bool is_lease_valid = leases_.HandleReserve(request);
   return ReserveReply{previous_clock, is_lease_valid,
                       request.precedes_commit && (is_lease_valid || request.lease_id == 0),
-                      context_.environment.GetWallTime().time_since_epoch()};
+                      context_.environment.GetWallTime().time_since_epoch(),
+                      upload_queue_.GrantCredit(request)};
 }
 
 Status DataService::CheckValueCommit(GroupIndex group, const std::string& key,
@@ -322,6 +338,7 @@ Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {
   RETURN_IF_ERROR(context_.groups.ValidateKey(group, request.key));
   uploads_.ReleaseAdmission(request.record.version.writer_id);
   partial_chunks_.RemoveChunk({request.record.stripe.id, request.key});
+  upload_queue_.RemoveRequest({request.record.stripe.id, request.key});
   const absl::Cleanup end_grant = [&] { leases_.HandleCommit(request); };
   if (request.record.IsValue())
     RETURN_IF_ERROR(CheckValueCommit(group, request.key, request.record.version));
@@ -357,6 +374,7 @@ Result<EmptyReply> DataService::HandleAbandon(const AbandonNotice& notice) {
     return Status(StatusCode::kInvalidArgument, "a committed stripe cannot be abandoned");
   }
   partial_chunks_.CloseStripe({notice.stripe_id, notice.key});
+  upload_queue_.RemoveRequest({notice.stripe_id, notice.key});
   for (const ChunkInfo& chunk : context_.chunks.GetChunks(notice.group, notice.key)) {
     // Repair may rely on a fenced chunk, so a late notice leaves that to the checkpoint.
     if (chunk.id.stripe_id == notice.stripe_id &&

@@ -1,12 +1,14 @@
 // Serves the requests of readers and writers.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "node/data/absence_service.h"
 #include "node/data/listing_service.h"
 #include "node/data/partial_chunk_table.h"
 #include "node/data/reader_table.h"
+#include "node/data/upload_queue.h"
 #include "node/data/version_validator.h"
 #include "node/hot_replicas/replica_cache.h"
 #include "node/hot_replicas/replica_router.h"
@@ -47,6 +49,8 @@ class DataService {
   void HandleReadChunk(const ReadChunkRequest& request,
                        const Responder<ReadChunkRequest>& responder);
   PayloadReceiver HandleUpload(UploadRequest request, Responder<UploadRequest> responder);
+  // See UploadQueue::ResumeFunction.
+  bool ResumeUpload(const UploadRequest& request, const Responder<UploadRequest>& responder);
   // Returns null if the chunk is already stored.
   Result<std::shared_ptr<PartialChunk>> PrepareUpload(const UploadRequest& request,
                                                       uint64_t size_bytes);
@@ -78,6 +82,8 @@ class DataService {
   ReplicaCache replica_cache_{context_};
   ReplicaRouter replica_router_{context_, replica_cache_};
   PartialChunkTable partial_chunks_{context_.environment};
+  UploadQueue upload_queue_{context_, uploads_, partial_chunks_,
+                            std::bind_front(&DataService::ResumeUpload, this)};
   ReadCounts read_counts_{};
   TimePoint next_verification_time_;
 };

@@ -1,5 +1,7 @@
 #include "node/data/partial_chunk_table.h"
 
+#include <algorithm>
+
 namespace stripecache {
 namespace {
 
@@ -36,6 +38,24 @@ void PartialChunkTable::KeepChunk(std::shared_ptr<PartialChunk> chunk,
 void PartialChunkTable::RestartTimeout(const UploadId& id) {
   const auto entry = entries_.find(id);
   if (entry != entries_.end()) entry->second.idle_check_count = 0;
+}
+
+bool PartialChunkTable::RemoveIdleChunkAbove(const Version& version) {
+  using enum PartialChunk::BlockState;
+  auto highest = entries_.end();
+  Version highest_version = version;
+  for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
+    const PartialChunk* chunk = entry->second.chunk.get();
+    if (chunk != nullptr && chunk->first_request.version > highest_version &&
+        std::ranges::count(chunk->blocks, kReceiving) == 0 &&
+        std::ranges::count(chunk->blocks, kVerified) <= std::ssize(chunk->blocks) / 4) {
+      highest = entry;
+      highest_version = chunk->first_request.version;
+    }
+  }
+  if (highest == entries_.end()) return false;
+  entries_.erase(highest);
+  return true;
 }
 
 void PartialChunkTable::CloseStripe(const UploadId& id) {

@@ -36,6 +36,9 @@ class PartialChunkTable {
   void KeepChunk(std::shared_ptr<PartialChunk> chunk, const Responder<UploadRequest>& sender);
   void RestartTimeout(const UploadId& id);
   void RemoveChunk(const UploadId& id) { entries_.erase(id); }
+  // Removes the chunk with the highest version above `version`, among those that have at most a
+  // quarter of their blocks and are receiving none. Returns whether there was one.
+  bool RemoveIdleChunkAbove(const Version& version);
   // Like RemoveChunk, and also rejects the parts that are still on their way.
   void CloseStripe(const UploadId& id);
 

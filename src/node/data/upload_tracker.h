@@ -18,9 +18,9 @@ class UploadTracker {
   UploadTracker(Environment& environment, const MemoryBudget& budget)
       : environment_(environment), budget_(budget) {}
 
-  // Admits a set before its writer encodes or sends anything. Fails with kOverloaded if the sets in
-  // progress use all the memory that uploads can get. The chunk then counts until ReleaseAdmission
-  // or a timeout.
+  // Admits a set of release 0.3.1, whose uploads cannot wait in the UploadQueue. Fails with
+  // kOverloaded if the sets in progress use all the memory that uploads can get. The chunk then
+  // counts until ReleaseAdmission or a timeout.
   Status AdmitSet(uint64_t writer_id, uint64_t chunk_bytes);
   void ReleaseAdmission(uint64_t writer_id);
 

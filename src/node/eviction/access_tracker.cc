@@ -1,5 +1,7 @@
 #include "node/eviction/access_tracker.h"
 
+#include <algorithm>
+
 #include "node/eviction/key_position.h"
 
 namespace stripecache {
@@ -19,8 +21,10 @@ std::optional<double> GetRecomputeSeconds(std::string_view extension) {
 void AccessTracker::RecordCommit(GroupIndex group, std::string_view key, const Record& record) {
   if (!record.IsValue()) return;
   UpdatePolicy();
-  policy_.RecordWrite(GetRecomputeSeconds(record.extension), GetCodedBytes(record.stripe));
   const uint8_t read_count = policy_.GetGhostCount(key);
+  // The other members know neither the key's misses nor its reads.
+  if (ObservesReads(group, key)) policy_.RecordNewValue(read_count, GetCodedBytes(record.stripe));
+  policy_.RecordWrite(GetRecomputeSeconds(record.extension), GetCodedBytes(record.stripe));
   if (read_count == 0) return;
   std::optional<Entry> entry = store_.FindEntry(group, key);
   if (!entry || entry->header.version != record.version) return;
@@ -39,6 +43,10 @@ void AccessTracker::RecordRead(GroupIndex group, std::string_view key) {
 
 void AccessTracker::UpdatePolicy() {
   if (!policy_.SetClock(store_.GetChunkStore().GetTurnovers())) return;
+  constexpr size_t kMaxTickCount = 256;
+  if (recent_ticks_.size() == kMaxTickCount) recent_ticks_.erase(recent_ticks_.begin());
+  recent_ticks_.push_back({environment_.GetTime().time_since_epoch(),
+                           ConvertToTick(store_.GetChunkStore().GetTurnovers())});
   std::vector<EvictionPolicy::Sample> samples;
   for (size_t size_class = 0; size_class < kSizeClassCount; ++size_class) {
     const uint64_t value_count = store_.GetTotals().size_classes[size_class].value_count;
@@ -63,11 +71,14 @@ bool AccessTracker::ObservesReads(GroupIndex group, std::string_view key) const 
          !refresher_.IsHistoryOutdated(group, key);
 }
 
+double AccessTracker::EstimateRecomputeCost(const Entry& entry) const {
+  return policy_.EstimateCost(GetRecomputeSeconds(entry.extension));
+}
+
 double AccessTracker::ComputeRetentionValue(const Entry& entry, Ranking ranking) const {
   if (store_.IsExpired(entry.header)) return 0;
   return policy_.GetSavingRate(GetUsage(entry.header), GetRecomputeSeconds(entry.extension),
-                               ranking) /
-         GetCodedBytes(entry.header.stripe);
+                               ranking);
 }
 
 bool AccessTracker::IsInUse(const EntryHeader& header) const {
@@ -83,13 +94,24 @@ double AccessTracker::ComputeRepairValue(const Entry& entry, Ranking ranking) co
 }
 
 double AccessTracker::ComputeEvictionRank(const Entry& entry, Ranking ranking) const {
-  return environment_.GetTime() < repair_end_time_ ? ComputeRepairValue(entry, ranking)
-                                                   : ComputeRetentionValue(entry, ranking);
+  return environment_.GetTime() < repair_end_time_ || policy_.HasUnreadSurplus()
+             ? ComputeRepairValue(entry, ranking)
+             : ComputeRetentionValue(entry, ranking);
 }
 
 ObjectUsage AccessTracker::GetUsage(const EntryHeader& header) const {
-  return {header.history,
-          header.stripe.size_bytes * groups_.GetParameters().scale_divisor < kMinLargeValueBytes};
+  ObjectUsage usage{
+      header.history,
+      header.stripe.size_bytes * groups_.GetParameters().scale_divisor < kMinLargeValueBytes,
+      GetCodedBytes(header.stripe)};
+  const auto next = std::ranges::upper_bound(
+      recent_ticks_, Duration(std::chrono::seconds(header.access_time_seconds)), {},
+      &Tick::start_time);
+  if (header.history.is_read && next != recent_ticks_.begin() &&
+      static_cast<int32_t>(std::prev(next)->number - usage.last_use_tick) > 0) {
+    usage.last_use_tick = std::prev(next)->number;
+  }
+  return usage;
 }
 
 }  // namespace stripecache

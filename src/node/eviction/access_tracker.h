@@ -3,6 +3,7 @@
 
 #include <array>
 #include <string_view>
+#include <vector>
 
 #include "node/eviction/eviction_policy.h"
 #include "node/eviction/history_refresher.h"
@@ -35,12 +36,15 @@ class AccessTracker {
   // Whether the key has been read more than once, and the value within kInUseTimeout.
   bool IsInUse(const EntryHeader& header) const;
   bool IsProtected(const EntryHeader& header) const { return policy_.IsProtected(header.history); }
+  bool IsInBurst() const { return policy_.IsInBurst(); }
+  double EstimateRecomputeCost(const Entry& entry) const;
   // Returns the recompute time that the value saves per byte and per unit of time in memory.
   double ComputeRetentionValue(const Entry& entry, Ranking ranking = Ranking::kDefault) const;
-  // The same, but far higher for a value in use. The policy ranks a few of those below values that
-  // were never read, which costs little until repair evicts a rack's worth within seconds.
+  // The same, but far higher for a value in use. The policy ranks large ones of those below small
+  // values that were never read.
   double ComputeRepairValue(const Entry& entry, Ranking ranking = Ranking::kDefault) const;
-  // Returns the second within kInUseTimeout after RecordRepair, and otherwise the first.
+  // Returns the second within kInUseTimeout after RecordRepair, or while most of the memory holds
+  // unread values, and otherwise the first.
   double ComputeEvictionRank(const Entry& entry, Ranking ranking = Ranking::kDefault) const;
   // Call when repair takes memory in a full cache to which writes add.
   void RecordRepair() { repair_end_time_ = environment_.GetTime() + kInUseTimeout; }
@@ -49,6 +53,11 @@ class AccessTracker {
   [[nodiscard]] bool RestoreSnapshot(ByteReader& reader) { return reader.ReadFields(policy_); }
 
  private:
+  struct Tick {
+    Duration start_time{0};
+    uint32_t number = 0;
+  };
+
   ObjectUsage GetUsage(const EntryHeader& header) const;
 
   Environment& environment_;
@@ -57,6 +66,7 @@ class AccessTracker {
   ObjectStore& store_;
   HistoryRefresher refresher_;
   EvictionPolicy policy_;
+  std::vector<Tick> recent_ticks_;  // Converts the time of an access to the policy's clock.
   TimePoint repair_end_time_ = TimePoint::min();
   std::array<SampleCursor, kSizeClassCount> cursors_;
 };

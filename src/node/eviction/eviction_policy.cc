@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <limits>
 #include <span>
 #include <utility>
 #include <vector>
@@ -32,6 +33,15 @@ constexpr float kGradualDemotionStep = 0.84;
 constexpr uint32_t kProtectedTickCount = 6;
 constexpr double kProtectedHitRate = 1e15;
 
+// The saving rate of an object without expected hits, at a cost of 1 and an idle time of one tick.
+// It falls as the square of that time. At the end of the protection, it is that of a 16 MB object
+// with one hit in 1,000 turnovers.
+constexpr double kIdleSavingRate = 2e-9;
+// The smallest values keep the advantage of their size in a burst, up to this share of the memory.
+constexpr double kExemptMemoryShare = 0.125;
+// A class is finished at the ages that have had no hit where its prior predicts this many.
+constexpr double kMinFinishedHitCount = 100;
+
 constexpr double kGhostsPerObject = 3;
 constexpr int kGhostCountBitCount = 5;
 constexpr int kMaxGhostCount = (1 << kGhostCountBitCount) - 1;
@@ -42,12 +52,31 @@ constexpr std::array<uint8_t, 11> kClassReadCounts = {0, 1, 2, 3, 4, 5, 7, 9, 13
 // the time since the write than on the time since the previous read.
 constexpr int kMinRecencyReadCount = 5;
 constexpr size_t kBinsPerOctave = 8;
+constexpr size_t kClassesPerReadCount = 4;
 
 size_t GetClassIndex(ObjectUsage usage) {
   const AccessHistory history = usage.history;
   const size_t level =
       std::ranges::upper_bound(kClassReadCounts, history.read_count) - kClassReadCounts.begin() - 1;
-  return 4 * level + (usage.is_small ? 2 : 0) + (history.is_read ? 1 : 0);
+  return kClassesPerReadCount * level + (usage.is_small ? 2 : 0) + (history.is_read ? 1 : 0);
+}
+
+int GetReadCount(size_t class_index) {
+  return kClassReadCounts[class_index / kClassesPerReadCount];
+}
+bool IsReadClass(size_t class_index) { return class_index % 2 == 1; }
+
+// Returns the sample with `memory_share` of the memory in smaller ones. Requires a sample.
+ObjectUsage FindSizeQuantile(std::span<const EvictionPolicy::Sample> samples, double memory_share) {
+  std::vector sorted(samples.begin(), samples.end());
+  std::ranges::stable_sort(sorted, {}, [](const auto& sample) { return sample.usage.size_bytes; });
+  double remaining_bytes = 0;
+  for (const auto& [usage, count] : sorted)
+    remaining_bytes += memory_share * usage.size_bytes * count;
+  for (const auto& [usage, count] : sorted) {
+    if ((remaining_bytes -= usage.size_bytes * count) < 0) return usage;
+  }
+  return sorted.back().usage;
 }
 
 // Bins start at 0, 1, ..., 16, 18, ..., 32, 36, ... ticks. Returns turnovers.
@@ -84,6 +113,7 @@ AccessHistory EvictionPolicy::RecordHit(std::string_view key, ObjectUsage usage)
   const AccessHistory history = usage.history;
   ++GetAgeBin(usage).hit_count;
   has_hit_since_update_ = true;
+  bursts_.RecordHit(history);
   const int read_count = std::min(history.read_count + 1, UINT8_MAX);
   SetGhostCount(key, read_count);
   const uint32_t tick =
@@ -135,6 +165,11 @@ void EvictionPolicy::UpdateModel(std::span<const Sample> samples) {
     if (is_first_update || observed_classes_[index]) ComputeHitRates(index);
   }
   DemoteAgesWithoutHits(has_hits);
+  UpdateUnreadSurplus(samples);
+  bursts_.EndInterval(ConvertToTick(elapsed), weight);
+  burst_ranking_.reset();
+  if (const std::optional<uint8_t> read_count = bursts_.FindBurst(); read_count && !samples.empty())
+    burst_ranking_ = ComputeBurstRanking(*read_count, samples);
 }
 
 double EvictionPolicy::EstimateCost(std::optional<double> recompute_cost) const {
@@ -152,7 +187,7 @@ double EvictionPolicy::GetSavingRate(ObjectUsage usage, std::optional<double> re
   const double cost = uses_cost ? EstimateCost(recompute_cost) : 1;
   const uint32_t age = GetAge(usage.history);
   if (ranking != Ranking::kWithoutProtection && IsProtected(usage.history)) {
-    return cost * kProtectedHitRate / (age + 1);
+    return cost * kProtectedHitRate / (age + 1) / usage.size_bytes;
   }
   // Demotion outweighs any factor within a few turnovers. As in Greedy-Dual, a reused object that
   // costs n times as much as those that displace it therefore ages n times more slowly.
@@ -160,9 +195,19 @@ double EvictionPolicy::GetSavingRate(ObjectUsage usage, std::optional<double> re
   if (uses_cost && usage.history.read_count > 1 && written_bytes_ > 0) {
     cost_ratio = std::max(1.0, cost / std::exp(weighted_log_cost_ / written_bytes_));
   }
-  const AgeBins& bins = classes_[GetClassIndex(usage)];
-  return cost * bins[GetAgeBinIndex(age)].hit_rate *
-         bins[GetAgeBinIndex(std::lround(age / cost_ratio))].demotion_factor;
+  const size_t class_index = GetClassIndex(usage);
+  const size_t scaled_bin = GetAgeBinIndex(std::lround(age / cost_ratio));
+  if (burst_ranking_ && usage.size_bytes >= burst_ranking_->min_size_bytes) {
+    const uint32_t idle_tick_count = ConvertToTick(clock_) - usage.last_use_tick;
+    const double idle_rate = kIdleSavingRate / std::pow(idle_tick_count / cost_ratio + 1, 2);
+    if (burst_ranking_->shared_classes[class_index]) {
+      return cost * (idle_rate + burst_ranking_->shared_rates[GetAgeBinIndex(idle_tick_count)]);
+    }
+    if (scaled_bin >= burst_ranking_->first_idle_bins[class_index]) return cost * idle_rate;
+  }
+  const AgeBins& bins = classes_[class_index];
+  return cost * bins[GetAgeBinIndex(age)].hit_rate * bins[scaled_bin].demotion_factor /
+         usage.size_bytes;
 }
 
 EvictionPolicy::AgeBin& EvictionPolicy::GetAgeBin(ObjectUsage usage) {
@@ -176,10 +221,10 @@ size_t EvictionPolicy::GetAgeBinIndex(uint32_t age) {
 }
 
 void EvictionPolicy::ComputeHitRates(size_t class_index) {
-  static_assert(kClassCount == 4 * kClassReadCounts.size());
+  static_assert(kClassCount == kClassesPerReadCount * kClassReadCounts.size());
   AgeBins& bins = classes_[class_index];
   // The prior of a bin continues the previous bin, so that an unobserved age looks no better.
-  double prior_rate = std::max<double>(kClassReadCounts[class_index / 4], 0.5);
+  double prior_rate = std::max<double>(GetReadCount(class_index), 0.5);
   // For an object that enters a bin: the probability of a hit there, and its expected time there.
   std::array<double, kAgeBinCount> hit_probabilities{};
   std::array<double, kAgeBinCount> durations{};
@@ -214,11 +259,7 @@ void EvictionPolicy::ComputeHitRates(size_t class_index) {
 // The prior leaves a small rate at ages that are never hit, at which a small finished object would
 // outrank a large active one. Objects of those ages go first, by age more than by size.
 void EvictionPolicy::DemoteAgesWithoutHits(bool has_recent_hits) {
-  size_t first = kAgeBinCount;
-  for (double hit_count = 0; first > 0; --first) {
-    for (const AgeBins& bins : classes_) hit_count += bins[first - 1].hit_count;
-    if (hit_count > kNegligibleHitCount) break;
-  }
+  const size_t first = FindEndOfHits(classes_);
   const AgeBin total = SumBins(classes_, 0);
   const auto lacks_hits = [&](std::span<const AgeBins> classes) {
     return has_recent_hits &&
@@ -228,8 +269,7 @@ void EvictionPolicy::DemoteAgesWithoutHits(bool has_recent_hits) {
   for (size_t index = 0; index < kClassCount; ++index) {
     AgeBins& bins = classes_[index];
     // Finished objects are no evidence against one that still awaits its first reader.
-    const bool is_read = index % 2 == 1;
-    if (first > 0 && !(is_read ? cache_lacks_hits : lacks_hits({&bins, 1}))) continue;
+    if (first > 0 && !(IsReadClass(index) ? cache_lacks_hits : lacks_hits({&bins, 1}))) continue;
     float factor = 1;
     for (AgeBin& bin : std::span(bins).subspan(first)) {
       // Without any hit, age says little, so the recompute cost keeps more of its effect.
@@ -237,6 +277,51 @@ void EvictionPolicy::DemoteAgesWithoutHits(bool has_recent_hits) {
       bin.demotion_factor = factor;
     }
   }
+}
+
+void EvictionPolicy::UpdateUnreadSurplus(std::span<const Sample> samples) {
+  double surplus_bytes = 0;
+  for (const auto& [usage, object_count] : samples)
+    surplus_bytes += (usage.history.read_count == 0 ? 1 : -1) * usage.size_bytes * object_count;
+  // Below one hit for each turnover of exposure, a value is evicted before its first read.
+  const AgeBin unread = SumBins(std::span(classes_).first(kClassesPerReadCount), 0);
+  has_unread_surplus_ = surplus_bytes > 0 && unread.hit_count < unread.exposure;
+}
+
+// Dividing a guessed or outdated rate by the size would let old, small values outrank the output of
+// a stage that has only just ended.
+EvictionPolicy::BurstRanking EvictionPolicy::ComputeBurstRanking(
+    uint8_t read_count, std::span<const Sample> samples) const {
+  BurstRanking ranking{.min_size_bytes = FindSizeQuantile(samples, kExemptMemoryShare).size_bytes};
+  for (size_t index = 0; index < kClassCount; ++index) {
+    const auto bins = std::span(classes_).subspan(index, 1);
+    const int class_read_count = GetReadCount(index);
+    const size_t first = FindEndOfHits(bins);
+    const bool is_finished =
+        IsReadClass(index) && class_read_count < kMinRecencyReadCount &&
+        SumBins(bins, first).exposure * class_read_count > kMinFinishedHitCount;
+    ranking.first_idle_bins[index] = is_finished ? first : kAgeBinCount;
+    ranking.shared_classes[index] = class_read_count <= (IsReadClass(index) ? 1 : read_count);
+  }
+  const ObjectUsage median = FindSizeQuantile(samples, 0.5);
+  const auto bins =
+      std::span(classes_).subspan(GetClassIndex({{.read_count = read_count}, median.is_small}), 1);
+  double rate = std::numeric_limits<double>::infinity();
+  for (size_t index = 0, end = FindEndOfHits(bins); index < end; ++index) {
+    // The factor orders the bins of equal rates by age.
+    rate = std::min<double>(rate * 0.99, bins[0][index].hit_rate);
+    ranking.shared_rates[index] = rate / median.size_bytes;
+  }
+  return ranking;
+}
+
+size_t EvictionPolicy::FindEndOfHits(std::span<const AgeBins> classes) {
+  size_t end = kAgeBinCount;
+  for (double hit_count = 0; end > 0; --end) {
+    for (const AgeBins& bins : classes) hit_count += bins[end - 1].hit_count;
+    if (hit_count > kNegligibleHitCount) break;
+  }
+  return end;
 }
 
 EvictionPolicy::AgeBin EvictionPolicy::SumBins(std::span<const AgeBins> classes, size_t first) {

@@ -9,6 +9,7 @@
 #include <span>
 #include <string_view>
 
+#include "node/eviction/burst_detector.h"
 #include "node/store/access_history.h"
 
 namespace stripecache {
@@ -17,6 +18,9 @@ struct ObjectUsage {
   AccessHistory history;
   // Small values have rates of their own, or else their number would decide those of large ones.
   bool is_small = false;
+  double size_bytes = 1;
+  // Of the last read or the write. `history` has only the write's tick for the first few reads.
+  uint32_t last_use_tick = history.access_tick;
 };
 
 enum class Ranking : uint8_t {
@@ -37,6 +41,11 @@ class EvictionPolicy {
 
   // Recompute costs are in seconds. An unknown one counts as the typical known one.
   void RecordWrite(std::optional<double> recompute_cost, double size_bytes);
+  // Call also for a write whose reads will be recorded. `read_count` is that of GetGhostCount.
+  void RecordNewValue(uint8_t read_count, double size_bytes) {
+    bursts_.RecordWrite(read_count, size_bytes);
+  }
+  double EstimateCost(std::optional<double> recompute_cost) const;
   // Returns the read count of a key's earlier values and misses, with which a new value starts.
   uint8_t GetGhostCount(std::string_view key) const;
   // Returns the new history.
@@ -51,14 +60,19 @@ class EvictionPolicy {
 
   // Whether a value is new and unread, and therefore outranks all others.
   bool IsProtected(AccessHistory history) const;
-  // Returns the recompute cost per turnover that the object's hits save, if it is kept for the best
-  // length of time.
+  bool IsInBurst() const { return burst_ranking_.has_value(); }
+  // Whether most of the memory holds values that nobody has requested, and most such stay unread.
+  bool HasUnreadSurplus() const { return has_unread_surplus_; }
+  // Returns the recompute cost per turnover and byte that the object's hits save, if it is kept for
+  // the best length of time. During a burst, the values that were requested at most once and those
+  // without an expected hit rank by recency instead, whatever their size.
   double GetSavingRate(ObjectUsage usage, std::optional<double> recompute_cost,
                        Ranking ranking = Ranking::kDefault) const;
 
   // Carries the model across a reload. The read counts of evicted keys start empty.
   STRIPECACHE_SIZED_FIELDS(clock_, update_time_, object_count_, weighted_log_cost_, written_bytes_,
-                           classes_, kAppended, typical_known_cost_, known_cost_bytes_)
+                           classes_, kAppended, typical_known_cost_, known_cost_bytes_, kAppended,
+                           has_unread_surplus_)
 
  private:
   static constexpr size_t kClassCount = 44;
@@ -78,14 +92,27 @@ class EvictionPolicy {
   };
   using AgeBins = std::array<AgeBin, kAgeBinCount>;
 
+  struct BurstRanking {
+    // For each class, the first bin from which on no hit is expected.
+    std::array<size_t, kClassCount> first_idle_bins{};
+    // The classes whose rates `shared_rates` replaces.
+    std::bitset<kClassCount> shared_classes;
+    std::array<double, kAgeBinCount> shared_rates{};  // Per byte. Never rise with the age.
+    // Smaller values keep their usual rank. They stay long, and thus show the rates at high ages.
+    double min_size_bytes = 0;
+  };
+
   uint32_t GetAge(AccessHistory history) const {
     return ConvertToTick(clock_) - history.access_tick;
   }
-  double EstimateCost(std::optional<double> recompute_cost) const;
   static size_t GetAgeBinIndex(uint32_t age);
   AgeBin& GetAgeBin(ObjectUsage usage);
   void ComputeHitRates(size_t class_index);
   void DemoteAgesWithoutHits(bool has_recent_hits);
+  void UpdateUnreadSurplus(std::span<const Sample> samples);
+  BurstRanking ComputeBurstRanking(uint8_t read_count, std::span<const Sample> samples) const;
+  // Returns the first bin from which on `classes` have had no hit.
+  static size_t FindEndOfHits(std::span<const AgeBins> classes);
   // Returns the sums over the bins of `classes` from `first` on.
   static AgeBin SumBins(std::span<const AgeBins> classes, size_t first);
   size_t GetGhostIndex(uint64_t hash) const;
@@ -102,6 +129,9 @@ class EvictionPolicy {
   double typical_known_cost_ = kMaxUnknownCost;
   double known_cost_bytes_ = 0;
   std::array<AgeBins, kClassCount> classes_{};
+  BurstDetector bursts_;
+  std::optional<BurstRanking> burst_ranking_;
+  bool has_unread_surplus_ = false;
   // Most workloads leave most classes empty, whose rates then need only one computation.
   std::bitset<kClassCount> observed_classes_;
   // Read counts that outlive eviction: a direct-mapped table of fingerprints and counts, which

@@ -1,6 +1,7 @@
 #include "node/eviction/namespace_sampler.h"
 
 #include <algorithm>
+#include <limits>
 #include <span>
 #include <tuple>
 
@@ -15,6 +16,8 @@ constexpr size_t kMinRangeCount = 4;
 constexpr size_t kSamplesPerVictim = 16;
 // An unread value stays until about this part of its namespace has been written after it.
 constexpr size_t kProtectedDivisor = 10;
+// Values in use go last while unread ones take more than this part of the namespace.
+constexpr uint64_t kUnreadSurplusDivisor = 4;
 constexpr Duration kSampleCost = 600ns;
 
 // Returns the string above which the keys that start with `prefix` begin.
@@ -31,6 +34,7 @@ std::string GetPrefixStart(std::string prefix) {
 std::vector<EvictionCandidate> NamespaceSampler::SelectVictims(size_t index,
                                                                Purpose purpose) const {
   std::vector<Sample> samples = DrawSamples(index, purpose);
+  if (purpose == Purpose::kQuota) RankByRecency(samples);
   const auto sort_first = [&](size_t count, const auto& get_rank) {
     std::partial_sort(
         samples.begin(), samples.begin() + static_cast<ptrdiff_t>(count), samples.end(),
@@ -41,7 +45,7 @@ std::vector<EvictionCandidate> NamespaceSampler::SelectVictims(size_t index,
   for (Sample& sample : sort_first(protected_count, [](const Sample& sample) {
          return std::tuple(~sample.write_time, std::string_view(sample.candidate.key));
        })) {
-    sample.is_protected = sample.is_unread;
+    sample.is_protected = !sample.history.is_read;
   }
   std::vector<EvictionCandidate> victims;
   const size_t victim_count = (samples.size() + kSamplesPerVictim - 1) / kSamplesPerVictim;
@@ -54,6 +58,32 @@ std::vector<EvictionCandidate> NamespaceSampler::SelectVictims(size_t index,
     victims.push_back(std::move(sample.candidate));
   }
   return victims;
+}
+
+// The policy's clock counts turnovers of the node, and a namespace may replace its whole quota
+// within one tick.
+void NamespaceSampler::RankByRecency(std::vector<Sample>& samples) {
+  std::ranges::sort(samples, std::greater(), [](const Sample& sample) {
+    return std::tie(sample.access_time_seconds, sample.write_time, sample.candidate.key);
+  });
+  double min_rate = std::numeric_limits<double>::infinity();  // Of the newer unread values.
+  uint64_t total_bytes = 0;
+  uint64_t unread_bytes = 0;
+  for (Sample& sample : samples) {
+    if (!sample.observes_reads) continue;
+    total_bytes += sample.candidate.charged_bytes;
+    if (sample.history.read_count > 1) continue;
+    double& value = sample.candidate.retention_value;
+    // The factor keeps the order despite rounding.
+    value = std::min(value, 0.999 * min_rate * sample.recompute_cost);
+    if (sample.history.is_read || value == 0) continue;
+    min_rate = value / sample.recompute_cost;
+    unread_bytes += sample.candidate.charged_bytes;
+  }
+  if (unread_bytes <= total_bytes / kUnreadSurplusDivisor) return;
+  for (Sample& sample : samples) {
+    if (sample.history.read_count > 1) sample.candidate.retention_value = sample.repair_value;
+  }
 }
 
 std::vector<NamespaceSampler::Sample> NamespaceSampler::DrawSamples(size_t index,
@@ -106,13 +136,15 @@ NamespaceSampler::Sample NamespaceSampler::EvaluateRecord(GroupIndex group,
   const Ranking ranking =
       purpose == Purpose::kQuota ? Ranking::kWithoutProtection : Ranking::kDefault;
   const EntryHeader& header = record.header;
-  const bool observes_reads = accesses_.ObservesReads(group, record.key);
-  return {{group, std::string(record.key),
-           accesses_.ComputeEvictionRank(DecodeEntry(record.row), ranking),
+  const Entry entry = DecodeEntry(record.row);
+  return {{group, std::string(record.key), accesses_.ComputeEvictionRank(entry, ranking),
            header.stripe.GetChunkSize(), index, GetChargedBytes(header.stripe.size_bytes)},
           header.version.counter,
-          !header.history.is_read,
-          observes_reads};
+          header.access_time_seconds,
+          header.history,
+          accesses_.EstimateRecomputeCost(entry),
+          accesses_.ComputeRepairValue(entry, ranking),
+          accesses_.ObservesReads(group, record.key)};
 }
 
 }  // namespace stripecache

@@ -27,11 +27,16 @@ class NamespaceSampler {
   struct Sample {
     EvictionCandidate candidate;
     uint64_t write_time = 0;  // The counter of its version.
-    bool is_unread = false;
+    uint32_t access_time_seconds = 0;
+    AccessHistory history;
+    double recompute_cost = 0;
+    double repair_value = 0;
     bool observes_reads = false;
     bool is_protected = false;
   };
 
+  // Keeps the output of a stage, and the values in use, without the learned rates.
+  static void RankByRecency(std::vector<Sample>& samples);
   std::vector<Sample> DrawSamples(size_t index, Purpose purpose) const;
   Sample EvaluateRecord(GroupIndex group, const RecordView& record, size_t index,
                         Purpose purpose) const;

@@ -49,9 +49,12 @@ void RepairAllowance::RecordDecoding(GroupIndex group, uint64_t size_bytes) {
       .first->second.AddAmount(context_.environment.GetTime(), static_cast<double>(size_bytes));
 }
 
-void RepairAllowance::StartFault(GroupIndex group) {
+void RepairAllowance::StartFault(GroupIndex group, size_t absent_holder_count) {
   const TimePoint now = context_.environment.GetTime();
-  if (fault_start_times_.try_emplace(group, now).second) growth_.StartInterval(now);
+  const auto [fault, is_new] = faults_.try_emplace(group);
+  if (!is_new && absent_holder_count <= fault->second.absent_holder_count) return;
+  fault->second = {now, absent_holder_count};
+  growth_.StartInterval(now);
 }
 
 bool RepairAllowance::IsGrowing(GroupIndex group) const {
@@ -63,7 +66,7 @@ uint64_t RepairAllowance::GetRemainingBytes(GroupIndex group) {
 }
 
 uint64_t RepairAllowance::GetExpectedBytes(GroupIndex group) {
-  if (!fault_start_times_.contains(group)) return 0;
+  if (!faults_.contains(group)) return 0;
   const TimePoint start_time =
       std::min(GetFaultStartTime(group), context_.environment.GetTime() - kMinMeasurementTime);
   return std::max(GetRemainingBytes(group), ComputeAllowance(start_time));
@@ -116,8 +119,8 @@ uint64_t RepairAllowance::GetDecodedBytes() const {
 }
 
 TimePoint RepairAllowance::GetFaultStartTime(GroupIndex group) const {
-  const auto entry = fault_start_times_.find(group);
-  return entry != fault_start_times_.end() ? entry->second : TimePoint::max();
+  const auto entry = faults_.find(group);
+  return entry != faults_.end() ? entry->second.start_time : TimePoint::max();
 }
 
 }  // namespace stripecache

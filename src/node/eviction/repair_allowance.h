@@ -33,8 +33,9 @@ class RepairAllowance {
   void RecordDecoding(GroupIndex group, uint64_t size_bytes);
 
   // Starts to measure the growth for `group`, unless that has been done since its last EndFault.
-  void StartFault(GroupIndex group);
-  void EndFault(GroupIndex group) { fault_start_times_.erase(group); }
+  // A higher `absent_holder_count` starts again, as the replacement of that holder will.
+  void StartFault(GroupIndex group, size_t absent_holder_count);
+  void EndFault(GroupIndex group) { faults_.erase(group); }
 
   // Whether writes have been adding to the full cache since the fault of `group` began.
   bool IsGrowing(GroupIndex group) const;
@@ -48,6 +49,11 @@ class RepairAllowance {
   bool EvictIfNextVictim(GroupIndex group, const std::string& key);
 
  private:
+  struct Fault {
+    TimePoint start_time;
+    size_t absent_holder_count = 0;
+  };
+
   void AddGrowth(GroupIndex group, double coded_bytes);
   // Returns the growth in kHorizon at the rate since `start_time`, or 0 unless the cache is full.
   uint64_t PredictGrowth(TimePoint start_time) const;
@@ -63,7 +69,7 @@ class RepairAllowance {
   ColdMemoryMonitor cold_memory_;
   const TimePoint start_time_ = context_.environment.GetTime();
   SlidingSum growth_{kHorizon, 1s};
-  std::map<GroupIndex, TimePoint> fault_start_times_;
+  std::map<GroupIndex, Fault> faults_;
   // A group's entry ends with its release, which returns the memory.
   std::map<GroupIndex, SlidingSum> decoded_bytes_;
 };

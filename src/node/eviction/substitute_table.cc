@@ -75,11 +75,11 @@ void SubstituteTable::RecordSilentHolders(GroupIndex group,
   }
 }
 
-bool SubstituteTable::HasAbsentHolder(GroupIndex group) const {
+size_t SubstituteTable::CountAbsentHolders(GroupIndex group) const {
   const GroupConfiguration* configuration = context_.groups.GetConfiguration(group);
-  return configuration != nullptr &&
-         std::ranges::any_of(GetChunkHolders(*configuration),
-                             std::bind_front(&SubstituteTable::IsAbsent, this));
+  if (configuration == nullptr) return 0;
+  return std::ranges::count_if(GetChunkHolders(*configuration),
+                               std::bind_front(&SubstituteTable::IsAbsent, this));
 }
 
 bool SubstituteTable::FreeSubstitutes(uint64_t size_bytes, EvictionCause cause) {

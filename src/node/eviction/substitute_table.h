@@ -41,8 +41,8 @@ class SubstituteTable {
   void AddSubstitute(GroupIndex group, const RestoreTask& task);
   // Call with RepairNotice::silent_holders. Requires: the node holds `group`.
   void RecordSilentHolders(GroupIndex group, const std::vector<IncarnationId>& holders);
-  // Whether a holder of `group` is silent or dead, and not removed.
-  bool HasAbsentHolder(GroupIndex group) const;
+  // Counts the holders of `group` that are silent or dead, and not removed.
+  size_t CountAbsentHolders(GroupIndex group) const;
   // Unless IsFreeing, starts to free substitutes of about `size_bytes`, or as many as one callback
   // allows, beginning with the most redundant stripes. Returns false if none may be freed.
   bool FreeSubstitutes(uint64_t size_bytes, EvictionCause cause);

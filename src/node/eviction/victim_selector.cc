@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 #include <tuple>
+#include <utility>
 
 #include "placement/key_placement.h"
 
@@ -41,6 +42,8 @@ void RankCandidates(std::vector<EvictionCandidate>& candidates, size_t max_count
 }  // namespace
 
 VictimSelection VictimSelector::SelectVictims(uint64_t size_bytes, EvictionCause cause) {
+  if (std::exchange(are_values_from_burst_, accesses_.IsInBurst()) != accesses_.IsInBurst())
+    recent_values_ = {};
   // Earlier candidates may have been read or removed since.
   EvaluateCandidates(candidates_, cause);
   VictimSelection selection;
@@ -91,6 +94,11 @@ VictimSelection VictimSelector::SelectVictims(uint64_t size_bytes, EvictionCause
 
 std::vector<EvictionCandidate> VictimSelector::SelectRemoteCandidates(
     const std::vector<std::string>& keys, double max_retention_value, EvictionCause cause) const {
+  // The sender may not be in the burst yet, and a notice may have a single key.
+  if (accesses_.IsInBurst()) {
+    max_retention_value =
+        std::min(max_retention_value, are_values_from_burst_ ? GetUsualValueLimit() : 0);
+  }
   std::vector<EvictionCandidate> remote_candidates;
   remote_candidates.reserve(keys.size());
   for (const std::string& key : keys) {

@@ -50,6 +50,7 @@ class VictimSelector {
   std::array<double, 16> recent_values_{};  // Of the last victim of each recent selection.
   // Of the latest samples of each class, those that a reserve has excluded.
   std::array<double, kSizeClassCount> reserved_fractions_{};
+  bool are_values_from_burst_ = false;  // The values of a burst have another scale.
   size_t selection_count_ = 0;
   int resample_count_ = 0;  // Since the last victim.
 };

@@ -46,7 +46,8 @@ RestoreAllocator::RestoreAllocator(NodeContext& context, SubstituteTable& substi
 // Each replacement of a member is a new fault, so the writes during an earlier one do not count.
 void RestoreAllocator::HandleGroupChange(GroupIndex group) {
   allowance_.EndFault(group);
-  if (substitutes_.HasAbsentHolder(group)) allowance_.StartFault(group);
+  if (const size_t count = substitutes_.CountAbsentHolders(group); count > 0)
+    allowance_.StartFault(group, count);
 }
 
 RestorePurpose RestoreAllocator::ClassifyTask(GroupIndex group, const RestoreTask& task) const {
@@ -84,7 +85,7 @@ RestoreAllocation RestoreAllocator::AllocateChunk(GroupIndex group, const Restor
   const bool uses_allowance = !task.IsCopy() && purpose != RestorePurpose::kRemoval;
   if (uses_allowance) {
     decoding_groups_.insert(group);
-    allowance_.StartFault(group);
+    allowance_.StartFault(group, substitutes_.CountAbsentHolders(group));
   }
   RestoreAllocation allocation;
   if (size_bytes <= GetFreeBytes(group)) {
@@ -179,8 +180,8 @@ uint64_t RestoreAllocator::OfferFreeBytes(GroupIndex group) {
 
 uint64_t RestoreAllocator::OfferEvictableBytes(GroupIndex group) {
   const bool has_decoded = decoding_groups_.erase(group) > 0;
-  if (substitutes_.HasAbsentHolder(group)) {
-    allowance_.StartFault(group);
+  if (const size_t count = substitutes_.CountAbsentHolders(group); count > 0) {
+    allowance_.StartFault(group, count);
   } else if (!has_decoded) {
     allowance_.EndFault(group);
   }

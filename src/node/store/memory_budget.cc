@@ -151,7 +151,8 @@ void MemoryBudget::HandleTick() {
 
 // Superseded chunks are freed on demand, so they displace nothing.
 uint64_t MemoryBudget::GetDeficit() const {
-  const uint64_t used_bytes = GetObjectBytes() + std::min(GetTransientBytes(), GetTransientLimit());
+  const uint64_t used_bytes =
+      GetObjectBytes() + std::min(GetTransientBytes() + waiting_bytes_, GetTransientLimit());
   if (demand_cause_) {
     // Like the heap, transient bytes shrink again, so some of them may use its reserve.
     const uint64_t reserve_bytes =
@@ -171,6 +172,11 @@ bool MemoryBudget::IsDeficitDeferrable() const {
 uint64_t MemoryBudget::GetFreeBytes() const {
   if (IsOvercommitted()) return 0;
   return SubtractSaturating(GetFillLimit(), GetObjectBytes() + GetTransientBytes() + GetHeadroom());
+}
+
+uint64_t MemoryBudget::GetAllocatableBytes() const {
+  // A third is in the other tier, or in fractions of regions.
+  return SubtractSaturating(limit_bytes_, GetObjectBytes() + GetTransientBytes()) / 3 * 2;
 }
 
 bool MemoryBudget::FitsInHeadroom(uint64_t size_bytes) const {

@@ -50,6 +50,8 @@ class MemoryBudget {
   // Makes GetDeficit include the free memory for the next uploads, until that is available.
   void RecordDemand(EvictionCause cause);
   void RecordRejection(uint64_t size_bytes);
+  // Eviction makes room for the uploads that wait, as for those in progress.
+  void SetWaitingBytes(uint64_t size_bytes) { waiting_bytes_ = size_bytes; }
   // Eviction is stalled while only groups without a reachable quorum could end the deficit.
   void SetEvictionStalled(bool is_stalled) { is_eviction_stalled_ = is_stalled; }
   bool IsEvictionStalled() const { return is_eviction_stalled_; }
@@ -68,6 +70,8 @@ class MemoryBudget {
   }
   // Returns what can be stored without making the next upload evict.
   uint64_t GetFreeBytes() const;
+  // Returns about what uploads can get without waiting for an eviction.
+  uint64_t GetAllocatableBytes() const;
   // Whether a chunk can be stored without any eviction before the next upload.
   bool FitsInHeadroom(uint64_t size_bytes) const;
   // GetFreeBytes, less a margin for the records and the heap that changes of membership need.
@@ -112,6 +116,7 @@ class MemoryBudget {
   uint64_t highest_limit_bytes_ = 0;  // Of the last seconds.
   uint64_t unusable_bytes_ = 0;       // Were free at a rejection, but in holes that did not fit.
   uint64_t full_object_bytes_ = 0;    // GetObjectBytes at the last eviction, or 0.
+  uint64_t waiting_bytes_ = 0;
   std::optional<EvictionCause> demand_cause_;
   bool is_eviction_stalled_ = false;
   bool has_rejection_ = false;  // Since demand_cause_ was last empty.
