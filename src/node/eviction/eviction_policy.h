@@ -9,7 +9,7 @@
 #include <span>
 #include <string_view>
 
-#include "node/eviction/burst_detector.h"
+#include "node/eviction/write_burst_detector.h"
 #include "node/store/access_history.h"
 
 namespace stripecache {
@@ -129,7 +129,7 @@ class EvictionPolicy {
   double typical_known_cost_ = kMaxUnknownCost;
   double known_cost_bytes_ = 0;
   std::array<AgeBins, kClassCount> classes_{};
-  BurstDetector bursts_;
+  WriteBurstDetector bursts_;
   std::optional<BurstRanking> burst_ranking_;
   bool has_unread_surplus_ = false;
   // Most workloads leave most classes empty, whose rates then need only one computation.

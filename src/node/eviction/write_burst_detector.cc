@@ -1,25 +1,25 @@
-#include "node/eviction/burst_detector.h"
+#include "node/eviction/write_burst_detector.h"
 
 #include <algorithm>
 
 namespace stripecache {
 
-void BurstDetector::Counts::AddCounts(const Counts& other) {
+void WriteBurstDetector::Counts::AddCounts(const Counts& other) {
   write_count += other.write_count;
   written_bytes += other.written_bytes;
   first_read_count += other.first_read_count;
 }
 
-void BurstDetector::RecordWrite(uint8_t read_count, double size_bytes) {
+void WriteBurstDetector::RecordWrite(uint8_t read_count, double size_bytes) {
   recent_[0][std::min<size_t>(read_count, kReadCountLimit)].AddCounts({1, size_bytes});
 }
 
-void BurstDetector::RecordHit(AccessHistory history) {
+void WriteBurstDetector::RecordHit(AccessHistory history) {
   if (!history.is_read && history.read_count < kReadCountLimit)
     ++recent_[0][history.read_count].first_read_count;
 }
 
-void BurstDetector::EndInterval(size_t tick_count, double weight) {
+void WriteBurstDetector::EndInterval(size_t tick_count, double weight) {
   for (size_t index = 0; index < kReadCountLimit; ++index) {
     usual_[index].AddCounts(recent_[0][index]);
     usual_[index].write_count *= weight;
@@ -30,7 +30,7 @@ void BurstDetector::EndInterval(size_t tick_count, double weight) {
   std::fill(recent_.begin(), std::shift_right(recent_.begin(), recent_.end(), shift), Interval());
 }
 
-std::optional<uint8_t> BurstDetector::FindBurst() const {
+std::optional<uint8_t> WriteBurstDetector::FindBurst() const {
   // Of the usual first reads for each write. Values that follow a miss are rarely read in any
   // workload, so any read of one counts as usual.
   constexpr std::array<double, kReadCountLimit> kMaxReadShares = {0.25, 0};

@@ -11,7 +11,7 @@ namespace stripecache {
 
 // A burst may be a scan, or the output of a stage whose readers have not started. Nothing tells the
 // two apart, and the rates that were learned before it do not describe it.
-class BurstDetector {
+class WriteBurstDetector {
  public:
   // A new value has a read count of 0, or of 1 if it was computed after a miss.
   static constexpr size_t kReadCountLimit = 2;
