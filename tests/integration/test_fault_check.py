@@ -5,7 +5,11 @@ import re
 import pytest
 
 
-@pytest.mark.parametrize("options", [[], ["--host-cache"]], ids=["nodes", "host-cache"])
+# The host cache takes values above 256 KiB.
+HOST_CACHE_OPTIONS = ["--host-cache", "--min-size=200KiB", "--max-size=600KiB"]
+
+
+@pytest.mark.parametrize("options", [[], HOST_CACHE_OPTIONS], ids=["nodes", "host-cache"])
 def test_history_under_faults_is_linearizable_and_has_no_failed_call(run_fault_check, options):
     # At the standard repair rate, 24 nodes need several minutes to rebuild a killed one.
     output = run_fault_check("local", "--copy-time=4s", "--calls=3000", "--duration=15s", *options)

@@ -123,8 +123,10 @@ class ArenaMemory final : public HostMemory {
     if (!start.IsOk()) return false;
     for (uint64_t position = 0; position < size_bytes; position += kHugePageBytes)
       PopulateMemory(*start + position, getpagesize());
+    const auto collapse = [&] { return madvise(*start, size_bytes, kAdviceCollapse) == 0; };
+    // EAGAIN means that the kernel was briefly using a small page.
     const bool is_committed =
-        madvise(*start, size_bytes, kAdviceCollapse) == 0 || PopulateMemory(*start, size_bytes);
+        collapse() || (errno == EAGAIN && collapse()) || PopulateMemory(*start, size_bytes);
     munmap(*start, size_bytes);
     return is_committed;
   }

@@ -10,8 +10,9 @@ constexpr uint64_t kMaxEntryUnitCount = (uint64_t{1} << 32) / kMaxUnitCount;
 // Each attempt takes a few system calls, and fails if a result still maps the memory.
 constexpr int kMaxAttemptCount = 32;
 
-// Each call to HostMemory::CommitPages waits for a kernel thread on every busy core.
-constexpr uint64_t kMaxCommittedPageCount = 16;
+// Each call to HostMemory::CommitPages waits for a kernel thread on every busy core. Longer runs
+// would leave the clearing of the pages to too few workers.
+constexpr uint64_t kMaxCommittedPageCount = 4;
 
 // An entry that fills a page starts at one, so that it is mapped in huge pages.
 uint64_t AlignUnitIndex(uint64_t index, uint64_t unit_count) {
@@ -131,8 +132,10 @@ uint64_t EntryStore::CreateEntry(const EntryName& name, const PieceLayout& layou
       RaiseEndUnitIndex(extent.GetEnd());
       for (uint64_t index = extent.first; index < extent.GetEnd(); ++index) {
         ClearUnits(layout_.entry_ids[index]);
-        for (auto& checksum : layout_.headers[index].checksums)
-          checksum.store(0, std::memory_order_relaxed);  // The store of the id publishes it.
+        // The load comes first, because a write fault would change the memory's stamp.
+        for (std::atomic<uint64_t>& checksum : layout_.headers[index].checksums) {
+          if (checksum != 0) checksum = 0;
+        }
       }
       UnitHeader& header = layout_.headers[extent.first];
       std::ranges::copy(name, header.name.begin());

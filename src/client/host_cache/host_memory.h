@@ -32,7 +32,7 @@ enum class PageState : uint8_t { kAbsent, kPartial, kCommitted };
 using SharedFlag = std::atomic<uint8_t>;
 
 // What a get needs before it has the record.
-struct KeySlot {
+struct alignas(64) KeySlot {
   std::atomic<uint64_t> hash;
   std::atomic<TimePoint> retention_time;  // The slot with the earliest one is replaced first.
   std::atomic<TimePoint> claim;           // Of a get that is waiting for the record.
@@ -44,7 +44,7 @@ struct KeySlot {
   SharedFlag is_uncacheable;
 };
 
-struct VersionSlot {
+struct alignas(64) VersionSlot {
   std::atomic<uint64_t> hash;
   std::atomic<TimePoint> retention_time;
   std::atomic<TimePoint> claim;  // Of the get that is transferring the value.

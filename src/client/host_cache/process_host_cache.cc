@@ -41,7 +41,7 @@ Result<std::shared_ptr<HostMemory>> AttachMemory() {
   stat("/proc/thread-self/ns/time", &time_namespace);
   // The first number is the version of the layout.
   return AttachArenaMemory("/dev/shm",
-                           fmt::format("1/{}/{}/{}/{}", geteuid(), process_namespace.st_ino,
+                           fmt::format("2/{}/{}/{}/{}", geteuid(), process_namespace.st_ino,
                                        time_namespace.st_ino, *link_name));
 }
 

@@ -1,0 +1,2 @@
+add_executable(host_memory_cost host_memory_cost_main.cc)
+target_link_libraries(host_memory_cost PRIVATE stripecache_client)
