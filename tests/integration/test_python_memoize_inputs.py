@@ -206,7 +206,7 @@ STORED_CASES = {
     "environment_passed_to_a_library": (
         "configparser",
         "os.environ['RATE'] = 'VALUE'",
-        "configparser.ConfigParser(os.environ).defaults()['etar'[::-1]]",
+        "configparser.ConfigParser(os.environ, strict=False).defaults()['etar'[::-1]]",
     ),
     "query_from_a_str_method": (
         "duckdb, pyarrow",
