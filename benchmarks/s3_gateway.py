@@ -33,7 +33,7 @@ from urllib.parse import urlsplit
 
 import boto3
 import botocore.config
-from runner import format_median_and_worst, format_table, start_cluster, wait_until
+from runner import EXECUTABLE, format_median_and_worst, format_table, start_cluster, wait_until
 
 MIB = 2**20
 SERVER_COUNT = 16
@@ -71,44 +71,62 @@ class StoredObject:
     size: int
 
 
+def find_free_addresses(host: str, count: int) -> list[str]:
+    with contextlib.ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server((host, 0))) for _ in range(count)]
+        return [f"{host}:{listener.getsockname()[1]}" for listener in listeners]
+
+
+def start_server(
+    stack: contextlib.ExitStack, command: list[str], environment: dict[str, str]
+) -> int:
+    """Returns the process id."""
+    process = subprocess.Popen(
+        command, env=os.environ | environment, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+    )
+    stack.enter_context(process)
+    stack.callback(process.kill)
+    return process.pid
+
+
+def is_ready(path: str, address: str) -> bool:
+    with contextlib.suppress(OSError), contextlib.closing(http.client.HTTPConnection(address)) as x:
+        x.request("GET", path)
+        return x.getresponse().status == 200
+    return False
+
+
 @contextlib.contextmanager
-def start_stripecache(host_cache_size: str) -> Iterator[System]:
-    os.environ["STRIPECACHE_HOST_CACHE_SIZE"] = host_cache_size
-    with start_cluster(f"--nodes={SERVER_COUNT}", "--s3") as cluster:
-        description = cluster.read_description()
-        yield System([description["s3_address"]], description["nodes"][-1]["pid"])
+def start_stripecache(gateway_count: int, host_cache_size: str) -> Iterator[System]:
+    with start_cluster(f"--nodes={SERVER_COUNT}") as cluster, contextlib.ExitStack() as stack:
+        addresses = find_free_addresses("127.0.0.1", gateway_count)
+        for address in addresses:
+            command = [
+                str(EXECUTABLE),
+                "s3-gateway",
+                f"--listen={address}",
+                f"--address={cluster.address}",
+            ]
+            start_server(stack, command, {"STRIPECACHE_HOST_CACHE_SIZE": host_cache_size})
+        wait_until(lambda: all(is_ready("/", address) for address in addresses), 120)
+        yield System(addresses, cluster.read_description()["nodes"][-1]["pid"])
 
 
 @contextlib.contextmanager
 def start_minio(process_count: int) -> Iterator[System]:
     with contextlib.ExitStack() as stack:
-        listeners = [socket.create_server((MINIO_HOST, 0)) for _ in range(process_count)]
-        addresses = [f"{MINIO_HOST}:{listener.getsockname()[1]}" for listener in listeners]
-        for listener in listeners:
-            listener.close()
+        addresses = find_free_addresses(MINIO_HOST, process_count)
         directory = stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
         drives = [f"{directory}/{index}" for index in range(SERVER_COUNT)]
         if process_count > 1:
             drives = [f"http://{x}{drive}" for x, drive in zip(addresses, drives, strict=True)]
         for address in addresses:
             command = ["minio", "server", "--quiet", f"--certs-dir={directory}/certificates"]
-            process = subprocess.Popen(
-                [*command, f"--address={address}", *drives],
-                env=os.environ | MINIO_ENVIRONMENT,
-                stderr=subprocess.DEVNULL,
-                stdout=subprocess.DEVNULL,
+            pid = start_server(
+                stack, [*command, f"--address={address}", *drives], MINIO_ENVIRONMENT
             )
-            stack.enter_context(process)
-            stack.callback(process.kill)
-        wait_until(lambda: all(map(is_minio_ready, addresses)), 120)
-        yield System(addresses[:-1], process.pid) if addresses[1:] else System(addresses, None)
-
-
-def is_minio_ready(address: str) -> bool:
-    with contextlib.suppress(OSError), contextlib.closing(http.client.HTTPConnection(address)) as x:
-        x.request("GET", "/minio/health/cluster")
-        return x.getresponse().status == 200
-    return False
+        wait_until(lambda: all(is_ready("/minio/health/cluster", x) for x in addresses), 120)
+        yield System(addresses[:-1], pid) if addresses[1:] else System(addresses, None)
 
 
 def create_client(address: str) -> Any:
@@ -219,8 +237,9 @@ def measure_system(system: System, options: argparse.Namespace) -> Iterator[tupl
 
 
 SYSTEMS: dict[str, Callable[[], contextlib.AbstractContextManager[System]]] = {
-    "stripecache": partial(start_stripecache, "0"),
-    "host-cache": partial(start_stripecache, "2GB"),
+    "stripecache": partial(start_stripecache, 1, "0"),
+    "four-gateways": partial(start_stripecache, 4, "0"),
+    "host-cache": partial(start_stripecache, 1, "2GB"),
     "minio": partial(start_minio, SERVER_COUNT),
     "minio-one-process": partial(start_minio, 1),
 }

@@ -41,10 +41,12 @@ Result<ObjectInfo> ReadRange(GatewayContext& gateway, BudgetAccount& account, st
     ASSIGN_OR_RETURN(const auto working_memory,
                      account.ReserveWorkingMemory(working_bytes, timeout));
     const ValueRange range{value.offset, value.buffer.bytes};
-    auto info = runner.RunCall<Result<ObjectInfo>>([&](const auto& on_done, CallWaiter&) {
-      return StartRangeRead(runner, key, {&range, 1}, value.version,
-                            ScratchAllocator(working_bytes), on_done);
-    });
+    auto info = runner.RunCall<Result<ObjectInfo>>(
+        [&](const auto& on_done, CallWaiter&) {
+          return StartRangeRead(runner, key, {&range, 1}, value.version,
+                                ScratchAllocator(working_bytes), on_done);
+        },
+        LoopChoice::kAnyLoop);
     if (info.GetCode() != StatusCode::kOverloaded) return info;
     if (working_bytes >= max_working_bytes) {
       return MakeError(StatusCode::kOverloaded,
