@@ -69,7 +69,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Transport](transport.md)
 - [Client threading](client-threading.md)
 - [Isolating calls from each other](call-isolation.md)
-- [One owner thread for each connection](connection-ownership.md)
+- [One owner for each connection](connection-ownership.md)
 
 ## Interfaces
 

@@ -83,7 +83,7 @@ it. Spinning for 300 us instead of 20 raised 9.7 GB/s to 14.4. One process there
 where release 0.1.0, with a loop for each caller, read 35. A control thread would keep that state in one cache,
 and is the next thing to try.
 
-Nodes are unchanged. TLS would run in the unlocked sections, and needs one lock for each connection, since a read and a write can overlap.
+Nodes are unchanged. [connection-ownership.md](connection-ownership.md) replaced this mutex.
 
 ## The mutex at 100 Gbit/s
 

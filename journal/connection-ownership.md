@@ -1,22 +1,92 @@
-# One owner thread for each connection
+# One owner for each connection
 
-**Result: built, measured and not adopted.** One process reads 1.5 times as fast on loopback, and clients use 10 to 23% less CPU time
-on 10 Gbit/s. But the get p99 at 80% of that link is about 1.2 times as high, and 100 Gbit/s loses a fifth of its throughput. That p99 is
-the product's main number. The code is in [experiments/connection_ownership](../experiments/connection_ownership).
+**Result.** A stream has one owner for a whole read or write, and the loop has one for a whole iteration. No thread waits for another's callbacks,
+and TLS needs no lock. That alone changes no link row. Extra loops under load make one process 1.5 to 2 times as fast on loopback, and
+2.4 to 3.5 times for small values. A [first attempt](#the-first-attempt-offloaded-transfers) with one fixed loop thread lost on links.
 
 ## Problem
 
-Up to eight threads [run one loop under one mutex](client-threading.md), and release it inside methods. That limits one process to
-about 17 GB/s, and lets one thread read a stream while another writes it, which one `SSL` object does not allow. It also caused a race:
-a reader could see the acknowledgement of bytes that the writer had not counted yet. `SendQueue` now counts the write in progress.
+Up to eight threads [ran one loop under one mutex](client-threading.md), and released it inside methods. That limited one process to
+about 17 GB/s, and let one thread read a stream while another wrote it, which one `SSL` object does not allow. It also caused a race:
+a reader could see the acknowledgement of bytes that the writer had not counted yet.
+
+## Profiles
+
+`perf record` on 8 cores of a shared AMD EPYC virtual machine, with 16 nodes and one client host. Each is one run of 1.3 s.
+
+| threads, at 100 Gbit/s | `recvmsg` | `sendmsg` | user space | `futex` | `epoll_ctl` |
+| --- | --- | --- | --- | --- | --- |
+| the I/O threads with the shared mutex | 44% | 12% | 41%, a fifth of it spinning | 1.4% | 0.6% |
+| the main loop's thread in the first attempt | 36% | 25% | 24% | 7% | 0.6% |
+
+- **Small system calls are not small.** On veth and loopback, a request's `sendmsg` and the acknowledgement in a header's `recvmsg` run the peer's
+  network stack. They were 61% of the first attempt's loop thread, which had to make them in turn. That confirms the guess that it ended with.
+- **A wakeup is the unit of cost.** Waking a thread on a halted virtual CPU takes about 12 us of the waker: 55% of the client's `sendmsg` time in `scaled`.
+  So every handoff to a sleeping thread costs half a request.
+- **The count of system calls is not.** Rearming `EPOLLONESHOT` was a fifth of the client's calls, and under 1% of its time. It stays, because it lets the kernel wake exactly
+  one thread for a connection. With `EPOLLET`, each packet that arrives during a read would wake a second thread.
 
 ## Options
 
-| option | assessment |
-| --- | --- |
-| A control thread, and I/O threads that own the sockets | A reply's sink comes from a callback, so each reply crosses threads four times, and small calls need an inline mode. Not built. |
-| Several independent loops | No handoff, but a lone 64 MiB get has one core, and each loop has its own connections. Built, as the second half. |
-| The loop owns every connection, and gives a stream to a worker for one data frame | Messages stay on one thread, and a frame costs two more wakeups. Built, as the first half. |
+| option | wakeups for each request, besides the socket's two | assessment |
+| --- | --- | --- |
+| A control thread, and I/O threads that own fixed sockets | 4 | A reply's sink comes from a callback, so the header, the sink, the completion and the next request each cross threads. Not built. |
+| A fixed loop thread that lends a stream for one data frame | 2 | The first attempt. Lending it for requests and headers too would make 6. |
+| Several independent loops alone | 0 | The link's scheduler runs one get at a time, and so one loop: 3.3 to 4.1 GB/s on 100 Gbit/s. |
+| Any thread runs the next iteration or transfer, as in a strand | 0, or 1 if an iteration is running | **Chosen.** |
+
+**Transfers.** A connection describes its next read or write as a `StreamTransfer`, which refers to no state of the loop. The thread ends its iteration, runs the transfer, and queues the
+result. If another thread is running an iteration by then, that one handles the result, and this one takes the next transfer or waits for events. A cancellation takes the stream back, and waits if the
+transfer has started. Daemons run the same reads and writes directly. The price of one owner is that a request waits while its connection reads a frame.
+
+**Order.** A single thread reads all ready sockets before it runs posted callbacks, writes and timers. Otherwise a timeout would beat the reply that arrived during a pause.
+
+**Extra loops.** `LoopPool` gives blocking gets and sets to the loop with the fewest calls while the first is overloaded. Asynchronous calls stay, so a program's callbacks
+still run one at a time. An extra loop copies the main loop's map and has no seeds: otherwise two loops could follow a changed name at different times, and return a stale value.
+The host cache shares transfers between loops as between processes.
+
+## Measurements
+
+An otherwise idle 32-core virtual machine ran the variants alternately, three times, with 32 nodes and 2 GB of objects, without TLS or the host cache. Runs last 1 to 4 s, and no call failed or was wrong.
+The open loop has about 1,000 gets, so its p99 rests on ten. Other tenants took 29 and 36 CPU-seconds of the second round. Here a thread still spun for up to 50 us while an iteration ran,
+and up to 8 loops started from 70%.
+
+| row | shared mutex | one owner, one loop | with extra loops |
+| --- | --- | --- | --- |
+| 100 Gbit/s, 16 calls, GB/s | 11.4, 10.9, 11.0 | 11.1, 11.2, 11.0 | 11.1, 11.0, 11.0 |
+| the same, client CPU s/GB | 0.61, 0.69, 0.67 | 0.66, 0.66, 0.68 | 0.70, 0.75, 0.71 |
+| 25 Gbit/s, 16 calls, GB/s | 2.46, 2.44, 2.45 | 2.43, 2.42, 2.44 | 2.47, 2.44, 2.46 |
+| 80% of 10 Gbit/s, 4 processes on each of 4 hosts: p50, ms | 13.3, 12.1, 11.2 | | 12.4, 14.5, 13.3 |
+| the same: p99, ms | 380, 373, 319 | | 346, 459, 365 |
+| the same: CPU s/GB, clients and nodes; memcached 1.52, 1.76, 1.55 | 2.87, 2.70, 2.64 | | 2.62, 3.10, 2.74 |
+| loopback gets of one process, GB/s; memcached 17.3, 15.1, 16.2 | 15.5, 16.7, 16.6 | 16.7, 16.1, 17.0 | 30.3, 24.5, 24.3 |
+| gets of 4 to 256 KiB, 4 threads, GB/s | 0.28, 0.20, 0.24 | | 0.62, 0.56, 0.55 |
+| the same, 32 threads | 0.34, 0.28, 0.32 | | 1.21, 1.01, 1.08 |
+
+| variant | row | result | decision |
+| --- | --- | --- | --- |
+| no spinning | 100 Gbit/s, one loop | 10.8, 11.1, 11.0 GB/s at 1.28, 1.30, 1.31 CPU s/GB in all, instead of 1.39, 1.38, 1.35 | adopted |
+| 16 loops, from 50% | loopback gets of one process | 34.9, 26.6, 30.2 GB/s; 32 processes read 33.2, 28.7, 31.7 | adopted for a cluster on the same host |
+| 16 loops with 2 I/O threads each | the same | 29.2, 29.9, 30.8 GB/s | no gain |
+| extra loops on a link | 10 Gbit/s | the only run that added one had the p99 of 459 ms | they start from 90% there |
+| no receive threshold, one loop | 10 Gbit/s | p99 372, 330, 330 ms; client CPU 1.47, 1.54, 1.50 s/GB instead of 1.33, 1.51, 1.37 | kept: 8% less client CPU |
+| no I/O threads | 10 Gbit/s | CPU 2.17, 2.30, 2.41 s/GB, but p99 451, 432, 448 ms | rejected: the p99 is the main number |
+| no I/O threads | loopback, 32 processes, 8 gets for each set | 23.8, 20.3, 21.8 GB/s instead of 20.5, 15.5, 19.7 | see below |
+
+**System calls.** A daemon ignores `SIGPIPE`, so it no longer masks it: 5 calls for a zero-copy reply instead of 7, which were 0.2% of a node's samples. The edge-triggered eventfd is
+no longer read: one call less for each posted call. `SO_RCVLOWAT` applied only while I/O threads ran; it now follows the loop's rate, on nodes too. The writes of one iteration were already combined for each peer.
+io_uring would batch the entries into the kernel, which are 1 to 2% of the samples, and not the wakeups or the network stack. It was not built; [transport.md](transport.md) has its earlier numbers.
+
+## Wrong guesses
+
+- **That the mutex limited one loop on loopback.** Without it, one loop reads the same 17 GB/s. The gain comes from the extra loops alone.
+- **That a thread should wait briefly for the running iteration.** It only cost CPU time.
+- **That an idle I/O thread can always leave.** If the others were in slow transfers, nobody waited for events. The shared mutex had the same defect, which a test with a suspended sink found.
+
+## The first attempt: offloaded transfers
+
+It was not adopted: one process read 1.5 times as fast on loopback, and clients used 10 to 23% less CPU time on 10 Gbit/s, but the get p99 there was 1.2 times as high,
+and 100 Gbit/s lost a fifth. No profile was taken then. Commit `da0e034` has the patch in `experiments/connection_ownership`.
 
 **Offloading.** The loop gives a read or write of at least 96 KiB to an idle worker if the payload has 512 KiB left, or the loop has not slept
 for 3 ms. It stops watching the socket meanwhile. A cancellation takes the stream back, and waits if the worker has started. The I/O thread pool, both mutex
@@ -26,7 +96,7 @@ classes and `RunPostedCallbacks` are deleted.
 still run one at a time. An extra loop copies the main loop's map and has no seeds: otherwise two loops of one client could follow a changed name at different
 times, and return a stale value. Concurrent gets of one key stay on one loop, so that they share a transfer.
 
-## Measurements
+### Its measurements
 
 An otherwise idle 32-core virtual machine ran both versions alternately, three times. Runs last 0.7 to 4 s, with 2 GB of objects, and no call failed or was wrong. Closed loops
 use `--sparse-check`, except the lone get on 100 Gbit/s. The open loop has only about 1,000 gets, so its p99 rests on ten; each round has the same arrivals.
@@ -61,19 +131,8 @@ The patch was on top of other changes, so a further comparison used its parent c
 | no offloading; no extra loops | loopback gets of one process, one run each on a disturbed machine, GB/s | 20.2 at 0.40 CPU s/GB; 12.2 |
 | no offloading or extra loops, `SO_RCVLOWAT` for every frame | 10 Gbit/s, one process on each host, one run | p99 358 ms at 0.81 CPU s/GB; `be5ca7b` had 313 at 1.21 in its one undisturbed run |
 
-## Wrong guesses
+### Its wrong guesses
 
 - **That wakeups explain the loss.** The first version slept between handoffs, and reached 3.3 to 7.5 GB/s on 100 Gbit/s, on a machine with much steal time. Spinning restored the lone get on loopback, but not the links.
 - **That extra loops spoil the schedule on a link.** Without them, and with earlier offloading, neither link row was better.
 - **That more offloading helps 10 Gbit/s.** Six times as many handoffs gave a higher p99.
-
-## What to try next
-
-No profile was taken. The loss does not depend on how many payload bytes the loop moves, so the probable cause is that one thread now makes all small system
-calls in turn. On veth, a request's `sendmsg` and the acknowledgements of a `recvmsg` run the peer's network stack, and the window of 1 MiB covers only 0.8 ms of the link. The patch
-delivered 1% fewer bytes in the measured time, which may be enough to move the p99 at that load.
-
-1. Profile the loop's thread in the 10 Gbit/s row, and test a larger window.
-2. Extra loops are independent of offloading, and bring the gain on loopback. They also fit the present loop.
-3. TLS needs only exclusive use of a stream, not a fixed owner. One `TransferLock` for both directions would give that.
-4. I/O threads that also send the requests and read the headers are the remaining design.
