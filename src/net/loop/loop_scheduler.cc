@@ -40,8 +40,10 @@ LoopScheduler::Transfers LoopScheduler::Run(TimePoint deadline) {
   Lock lock(mutex_);
   RecordUtilization();
   is_stopped_ = false;
-  deadline_ = deadline;
   last_idle_time_ = GetTime();
+  // What remains of the previous run waits for a poll, so that no timer precedes the new replies.
+  const bool has_old_input = active_thread_count_ == 0 && std::exchange(is_iteration_due_, false);
+  deadline_ = has_old_input ? last_idle_time_ : deadline;
   TimePoint payload_time;
   while (!is_stopped_) {
     if (RunNextStep(lock, payload_time)) continue;
