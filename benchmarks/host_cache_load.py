@@ -57,6 +57,16 @@ def add_victims(
     return signals
 
 
+def add_warm_up(calls: list[Call], warm_up_seconds: float) -> None:
+    """Reads each popular key twice, as a host that has run for longer than this load would have."""
+    gets = {
+        call.key: call for call in calls if call.key.startswith("repeated/") and not call.is_set
+    }
+    for index, get in enumerate(2 * list(gets.values())):
+        calls.append(replace(get, scheduled_time=0.4 * warm_up_seconds * index / len(gets)))
+    calls.sort(key=lambda call: call.scheduled_time)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workload")
@@ -80,6 +90,8 @@ def main() -> None:
         seed=parameters.seed,
     )
     calls_by_host = generate_calls(arguments.workload, options)
+    for calls in calls_by_host:
+        add_warm_up(calls, parameters.warm_up_seconds)
     signals = create_node_faults(parameters) if arguments.faults in ("nodes", "all") else []
     for host_index, calls in enumerate(calls_by_host if arguments.faults else []):
         client_faults = add_victims(parameters, calls, host_index, options.processes_per_host)
