@@ -130,7 +130,7 @@ Result<std::unique_ptr<CallRunner::ProcessState>> CallRunner::CreateProcessState
         ClientLoop::Create(std::move(runtime), std::move(state)), loop_options,
         LoopPool::ChooseLimits(is_local, limit > 0 ? limit : registry.max_connection_count));
   }
-  return std::make_unique<ProcessState>(std::move(loops));
+  return std::make_unique<ProcessState>(ProcessState{std::move(loops)});
 }
 
 void CallRunner::PostCallback(std::function<void()> callback) {
