@@ -79,6 +79,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Datasets that lose parts](dataset-losses.md)
 - [One copy of the rules for lost files](dataset-rules.md)
 - [Gateway: threads and large replies](gateway.md)
+- [The S3 gateway](s3-gateway.md)
 - [Speed of the command line](command-line-speed.md)
 - [The files of a memoized call](memoize-file-inputs.md)
 - [Which dataset and gateway limits remain](dataset-limits.md)

@@ -133,6 +133,13 @@ def test_unsupported_request_changes_nothing(s3, s3_gateway, method, query, head
     assert read_object(s3, "refusals", "a") == b"old"
 
 
+def test_refused_empty_upload_does_not_affect_the_next(s3):
+    with expect_s3_error("NotImplemented"):
+        s3.put_object(Bucket="refusals", Key="empty", Body=b"", ACL="public-read")
+    s3.put_object(Bucket="refusals", Key="empty", Body=b"next")
+    assert read_object(s3, "refusals", "empty") == b"next"
+
+
 def test_wrong_checksum_or_size_stores_nothing(s3, s3_gateway):
     chunked = {
         "x-amz-content-sha256": "STREAMING-UNSIGNED-PAYLOAD-TRAILER",

@@ -60,6 +60,17 @@ def test_abandoned_write_does_not_override_its_successor(
     assert shared_cluster.get_value("abandoned/a") == b"newer"
 
 
+@pytest.mark.xfail(strict=True, reason="the gateway sees only the proxy's connection")
+def test_close_that_a_proxy_withholds_refuses_the_write(s3_gateway, shared_cluster):
+    with s3_gateway.open_socket() as connection:
+        s3_gateway.pause_process()
+        connection.sendall(encode_request("PUT /proxied/a", b"older"))
+        shared_cluster.set_value("proxied/a", b"newer")
+        s3_gateway.process.send_signal(signal.SIGCONT)
+        receive_response(connection)
+    assert shared_cluster.get_value("proxied/a") == b"newer"
+
+
 @for_each_client_location
 def test_requests_of_a_connected_client_take_effect_in_order(s3_gateway, open_socket):
     with open_socket(s3_gateway) as connection:

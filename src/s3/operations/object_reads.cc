@@ -94,7 +94,7 @@ class ObjectSender {
   // A get replaces a late holder sooner than a range read, and needs fewer bytes for that.
   Result<ObjectInfo> ReadWholeValue(uint64_t max_size_bytes) {
     GetMemory memory;
-    ObjectInfo latest_info;
+    std::optional<ObjectInfo> latest_info;
     Result<ObjectInfo> info = gateway_.client.GetWithAllocator(
         call_.key, [&](const ObjectInfo& found) -> Result<MutableByteSpan> {
           latest_info = found;
@@ -102,7 +102,7 @@ class ObjectSender {
             return Status(StatusCode::kOverloaded, "the value needs several pieces");
           return ProvideBuffer(call_.memory, memory, found, 0s);
         });
-    if (info.GetCode() == StatusCode::kOverloaded) return latest_info;
+    if (info.GetCode() == StatusCode::kOverloaded && latest_info) return *latest_info;
     piece_.buffer = std::move(memory.buffer);
     return info;
   }

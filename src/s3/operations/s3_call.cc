@@ -14,8 +14,10 @@ constexpr uint64_t kMaxDocumentBytes = 2 * kMiB;
 constexpr uint64_t kDocumentWorkingFactor = 32;
 
 Result<S3Payload> ReceivePayload(S3Call& call, const Fields& headers, Buffer buffer) {
-  if (ConvertToLowerCase(GetField(headers, "expect")) == "100-continue")
+  if (ConvertToLowerCase(GetField(headers, "expect")) == "100-continue") {
     call.stream.WriteBytes(FormatResponseHead(100, {}));
+    call.has_sent_continue = true;
+  }
   ASSIGN_OR_RETURN(Fields checksum_headers,
                    ReadPayload(headers, std::bind_front(&HttpRequestReader::ReadBody, &call.reader),
                                call.verifier ? &*call.verifier : nullptr, buffer.bytes));
@@ -135,6 +137,8 @@ Status S3Call::SendXml(XmlWriter& xml, int status, Fields headers) {
 }
 
 bool S3Call::KeepsConnection() const {
+  // Older releases of boto3 would take this response's status for that of their next upload too.
+  if (request.headers.contains("expect") && !has_sent_continue) return false;
   return request.keeps_connection && reader.IsComplete() && !stream.HasOutputFailed() &&
          !gateway.is_stopping;
 }

@@ -34,6 +34,7 @@ struct S3Call {
   std::string bucket;
   std::string key;  // Starts with the bucket. Empty unless the request names an object.
   bool has_started_response = false;
+  bool has_sent_continue = false;
 
   // Fails unless `peer` has `mode` for `accessed_key`, and that is a valid key or prefix.
   Status AuthorizeKey(KeyAccess::Mode mode, std::string_view accessed_key) const;
