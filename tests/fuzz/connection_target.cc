@@ -5,6 +5,7 @@
 #include "common/file.h"
 #include "fuzz/fuzz_targets.h"
 #include "net/connection/connection.h"
+#include "net/tls/tls_stream.h"
 #include "simulation/simulated_network.h"
 
 namespace stripecache {
@@ -24,11 +25,11 @@ class CountingSink final : public PayloadSink {
   uint64_t byte_count_ = 0;
 };
 
-Credentials CreateCredentials() {
+Credentials CreateCredentials(TlsMode mode) {
   const FileDescriptor file(memfd_create("token", MFD_CLOEXEC));
   CHECK(WriteAllBytes(file.Get(), "a-token-that-the-fuzzer-cannot-prove", "token file").IsOk());
   return *Credentials::LoadForServer(
-      {.node_secret_file = fmt::format("/proc/self/fd/{}", file.Get())});
+      {.node_secret_file = fmt::format("/proc/self/fd/{}", file.Get())}, {mode});
 }
 
 // The bits of the message type select how the application reacts.
@@ -69,12 +70,17 @@ size_t FuzzConnection(std::string_view input) {
   }
   stream.append(input.substr(2));
 
-  static const Credentials kCredentials = CreateCredentials();
+  // A client with TLS would parse no frame of `stream`. A server selects TLS by the first byte.
+  static const Credentials kServerCredentials = CreateCredentials(TlsMode::kPreferred);
+  static const Credentials kClientCredentials = CreateCredentials(TlsMode::kOff);
+  static const Credentials kAnonymousClient = *Credentials::LoadForClient("", {TlsMode::kOff});
+  const bool uses_tls = !is_client && stream.starts_with(kTlsHandshakeRecordType);
   static const FileDescriptor kEpoll(epoll_create1(EPOLL_CLOEXEC));
   SimulatedNetwork network;
   size_t message_count = 0;
   ConnectionContext context{&network.AddProcess(), kEpoll.Get()};
-  if (has_credentials) context.credentials = kCredentials;
+  if (is_client) context.credentials = has_credentials ? kClientCredentials : kAnonymousClient;
+  if (!is_client && has_credentials) context.credentials = kServerCredentials;
   context.on_message = [&](Connection& source, uint64_t call_id, const IncomingMessage& message) {
     CHECK(!has_credentials, "a message of an unauthenticated peer was delivered");
     ++message_count;
@@ -95,7 +101,7 @@ size_t FuzzConnection(std::string_view input) {
     }
     connection->HandleEvents(is_at_end ? EPOLLHUP : EPOLLIN);
     connection->Flush();
-    CHECK(!has_credentials || context.buffered_bytes < 4 * kKiB);
+    CHECK(!has_credentials || context.buffered_bytes < (uses_tls ? 68 : 4) * kKiB);
     if (is_peer_reading) {
       std::array<char, 32 * kKiB> buffer;
       recv(peer.Get(), buffer.data(), buffer.size(), 0);

@@ -8,6 +8,7 @@ import re
 import socket
 import subprocess
 import sys
+from unittest import mock
 
 import pytest
 from secured_cluster import PAYROLL, TeamCluster
@@ -44,6 +45,13 @@ collect_ignore_glob = PACKAGE_TEST_PATTERNS if IS_SANITIZED else []
 def pytest_runtest_setup(item):
     if IS_SANITIZED and item.get_closest_marker("release_only"):
         pytest.skip("requires a build without sanitizers")
+
+
+@pytest.fixture(autouse=True)
+def restore_environment():
+    """An import of benchmarks/runner.py sets variables that would affect the following tests."""
+    with mock.patch.dict(os.environ):
+        yield
 
 
 @pytest.fixture(autouse=True)
