@@ -36,7 +36,7 @@ CXXFLAGS+=" -include $PWD/packaging/manylinux.h"
 export LDFLAGS="-static-libstdc++ -s"
 export CMAKE_PREFIX_PATH=$toolchain
 # With hidden symbols, no other OpenSSL in the process can replace a function of this one.
-export CMAKE_ARGS=-DOPENSSL_USE_STATIC_LIBS=ON
+export STRIPECACHE_CMAKE_OPTIONS=-DOPENSSL_USE_STATIC_LIBS=ON
 
 # All Python versions share one CMake directory, so the client is compiled once.
 export DIST_EXTRA_CONFIG=$work_directory/setup.cfg

@@ -33,6 +33,8 @@ def test_wheel_works_in_a_new_environment(start_cluster, tmp_path, interpreter):
     run_program(interpreter, "-m", "venv", "venv")
     run_program("venv/bin/pip", "install", "--no-index", wheels, "stripecache")
     run_program("venv/bin/python", "-c", EXAMPLE, start_cluster(nodes=7).address)
+    [module] = (tmp_path / "venv").rglob("_native.*.so")
+    assert b"libssl.so" not in module.read_bytes(), "the wheel loads the system's OpenSSL"
 
 
 @pytest.mark.parametrize("root", ROOT_DIRECTORIES)
