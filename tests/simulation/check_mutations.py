@@ -724,9 +724,9 @@ MUTATIONS = [
     ),
     Mutation(
         "host-cache-claim-never-expires",
-        "src/client/host_cache/read_directory.h",
-        "expiry_time > now && expiry_time",
-        "expiry_time != TimePoint() && expiry_time",
+        "src/client/host_cache/shared_value.cc",
+        "Claim::IsLive(expiry_time, context_.environment.GetTime())",
+        "expiry_time != TimePoint()",
     ),
 ]
 
