@@ -45,7 +45,8 @@ the clearing to one core. A get now collapses four pages at a time, and while fi
 | One sparse `memfd` (chosen) | The kernel frees it with the last process. In exchange, processes need one PID namespace, and nothing survives between two programs that run alone. |
 
 Members announce their descriptor as a read lock on the directory `/dev/shm`, and a new process opens it through `/proc`. Passing it over a Unix socket would
-cross PID namespaces, but needs a member that is running. A lock on an open file description lasts as long as a mapping of it, also in a forked child, so it pins a result exactly
+cross PID namespaces, but needs a member that is running. It is only the fallback for workers that have called `setuid`, which `/proc` hides:
+an independent tester (a model) found that each of them had a cache of its own. A lock on an open file description lasts as long as a mapping of it, also in a forked child, so it pins a result exactly
 and takes no descriptor. These locks alone decide reuse. Everything else is advisory, so no process ever waits for a paused one's mutex.
 
 ## Who writes an entry
@@ -59,6 +60,9 @@ transfer causes less than 1.1 transfers in all (`SharedTransferTest`). All write
 
 **Publishing only at the end** was simpler, but a fetcher that dies at 75% would cost the others 75% of a transfer. With pieces, a follower reads the missing ones as ranges. For a compressed
 value that read first took everything if it needed half of the blocks, which wasted 1.8 transfers in the simulator.
+
+**Wrong guess: a get that names a cached stripe needs no claim.** The same tester overwrote a cached key, and 64 processes then read 4 to 9 copies on loopback: each had let the holders attach
+the start of the new value to their records. Now only the first get of a key within a round trip does.
 
 **Followers poll** every 0.1 to 2 ms, at half of the estimated remaining time. They need a timer for the fetcher's claim anyway.
 
@@ -84,6 +88,9 @@ themselves until they add up to 1.5 values, and only one of at least an eighth o
 CRC-64 of 64 MiB is bound by memory: 2.6 ms on one core, and still 1.1 ms on eight. So the kernel's timestamps decide. `write` and a write fault change the modification time.
 A write through a page that was mapped by a read changes nothing, but `mmap` changes the access time, which members avoid with `O_NOATIME`. Once that has changed, every hit verifies.
 Members read each page before they write it, so that their own fills keep the stamp. One store into a new page of the index, without that read, made the first hit of each entry take 2.5 ms instead of 1.0.
+
+**Wrong guess: an entry that was completed during a get needs no verification.** Seed 74 of `simulate run --host-cache` damaged an abandoned entry, which a later get then completed
+and returned. Only an entry that was created or verified during the get is exempt now.
 
 A program that maps the file with `O_NOATIME` and reads before it writes goes unnoticed for up to a minute. It could also write to `/proc/PID/mem`.
 

@@ -199,6 +199,16 @@ def test_gets_succeed_while_other_readers_are_paused_or_killed(cache, start_work
         assert survivor.receive_result() == expected
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="changes the user of processes")
+def test_workers_that_change_their_user_share_only_with_that_user(cache, start_worker):
+    workers = [start_worker() for _ in range(3)]
+    value = os.urandom(SIZE)
+    cache.set("key", value)
+    for worker, user_id in zip(workers, [61001, 61001, 61002], strict=True):
+        assert worker.run_code(f"os.setuid({user_id})", "cache.get('key') == cache.get('key')")
+    assert [worker.count_hits() for worker in workers] == [0, 2, 0]
+
+
 def test_memory_ends_with_the_last_process(cache, start_worker):
     first = start_worker()
     expected = cache_array(cache, first)

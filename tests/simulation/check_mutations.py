@@ -617,8 +617,7 @@ MUTATIONS = [
         "second-round-keeps-stripe",
         "src/client/write/write_operation.cc",
         "AbandonUpload(); // Its chunks carry the proposed version.",
-        "record_.version.counter = highest_clock.counter + 1;"
-        " if (writer_) return CheckCaller();",
+        "record_.version.counter = highest_clock.counter + 1; if (writer_) return CheckCaller();",
     ),
     Mutation(
         "own-upload-is-conflict",

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 
@@ -10,6 +11,7 @@
 #include <optional>
 #include <thread>
 
+#include "client/host_cache/descriptor_service.h"
 #include "coding/checksum.h"
 #include "common/time.h"
 
@@ -22,6 +24,7 @@ constexpr int kDescriptorBitCount = 20;
 constexpr int kMemberBitCount = 22 + kDescriptorBitCount;
 constexpr int kScopeBitCount = 20;
 constexpr int kMaxMemberAttemptCount = 32;
+constexpr int kMaxServiceAttemptCount = 4;  // Each can wait for a paused member.
 constexpr int kMaxElectionAttemptCount = 64;
 
 // The file's access and modification times.
@@ -67,6 +70,9 @@ class Rendezvous {
     }
     if (file.Get() >> kDescriptorBitCount == 0) {
       const uint64_t member = static_cast<uint64_t>(getpid()) << kDescriptorBitCount | file.Get();
+      // /proc hides the descriptors of a process that has changed its user without an exec.
+      if (prctl(PR_GET_DUMPABLE) != 1)
+        std::ignore = StartDescriptorService(GetServiceName(member), file.Get());
       SetRangeLock(directory_, F_RDLCK, base_ + member, 1);
     }
     SetRangeLock(directory_, F_UNLCK, base_, 1);
@@ -90,17 +96,24 @@ class Rendezvous {
       intervals.pop_back();
       const std::optional<uint64_t> offset = FindLock(begin, end);
       if (!offset) continue;
-      if (FileDescriptor file = OpenMemberFile(*offset - base_); file.IsValid()) return file;
+      if (FileDescriptor file = OpenMemberFile(*offset - base_, count < kMaxServiceAttemptCount);
+          file.IsValid())
+        return file;
       intervals.insert(intervals.end(), {{begin, *offset}, {*offset + 1, end}});
     }
     return {};
   }
 
+  std::string GetServiceName(uint64_t member) const {
+    return fmt::format("{}-{:x}", name_, member);
+  }
+
   // Any user can lock the directory, so the announcement proves nothing.
-  FileDescriptor OpenMemberFile(uint64_t member) const {
+  FileDescriptor OpenMemberFile(uint64_t member, bool may_wait) const {
     const std::string path = fmt::format("/proc/{}/fd/{}", member >> kDescriptorBitCount,
                                          member % (uint64_t{1} << kDescriptorBitCount));
     FileDescriptor file(open(path.c_str(), O_PATH | O_CLOEXEC));
+    if (!file.IsValid() && may_wait) file = RequestDescriptor(GetServiceName(member));
     struct stat status {};
     std::error_code error;
     const bool is_valid =

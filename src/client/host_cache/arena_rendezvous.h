@@ -12,8 +12,8 @@ namespace stripecache {
 
 // Each member keeps the file open, and announces its process id and that descriptor as the offset
 // of a read lock on a common directory. A new process opens the file through /proc, which works
-// while the member is paused. The kernel frees the lock with its process, and the file with the
-// last.
+// while the member is paused, or else asks it for the descriptor. The kernel frees the lock with
+// its process, and the file with the last.
 class ArenaMembership {
  public:
   // Joins the processes of this user that have the same `directory` and `scope`, or else creates a

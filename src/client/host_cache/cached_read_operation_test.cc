@@ -136,6 +136,21 @@ TEST_P(SharedTransferTest, SimultaneousAndLateGetsShareOneTransfer) {
   EXPECT_LT(GetLinkBytes(), stored_bytes_ * 11 / 10);
 }
 
+TEST_P(SharedTransferTest, SimultaneousGetsAfterAnOverwriteShareOneTransfer) {
+  CacheValue();
+  const std::string value = StoreKey(kKey);
+  gets_.clear();
+  uint64_t payload_bytes = 0;
+  network_.SetMessageFilter([&](const SentMessage& message) {
+    payload_bytes += message.payload_size;
+    return MessageFault();
+  });
+  for (int count = 0; count < 8; ++count) StartSharedGet(count % 2 == 0 ? second_ : third_);
+  for (const Get& get : gets_) EXPECT_EQ(FinishGet(get, value), "hit");
+  EXPECT_LT(payload_bytes, kLargeSize * 101 / 100);
+  network_.SetMessageFilter([](const SentMessage&) { return MessageFault(); });
+}
+
 TEST_P(SharedTransferTest, GetThatStartsNearTheEndOfALoneTransferSharesIt) {
   StartSharedGet(process_);
   network_.RunFor(transfer_time_ * 3 / 4);
@@ -210,6 +225,30 @@ TEST_P(SharedTransferTest, DamagedEntryIsReplaced) {
     EXPECT_EQ(FinishGet(StartSharedGet(second_), value_), "hit");
   EXPECT_EQ(GetCounter("damage"), 1);
   EXPECT_EQ(GetCounter("hit"), 1);
+}
+
+TEST_P(SharedTransferTest, DamageInAnAbandonedEntryIsFoundAfterItsCompletion) {
+  StartSharedGet(process_);
+  StartSharedGet(second_);
+  network_.RunFor(transfer_time_ / 2);
+  gets_.clear();
+  memory_->DamageByte(5);
+  EXPECT_EQ(FinishGet(StartSharedGet(third_), value_), "hit");
+  EXPECT_EQ(GetCounter("damage"), 1);
+}
+
+TEST_P(SharedTransferTest, TakeoverAfterAnOverwriteReadsTheNewValue) {
+  StartSharedGet(process_);
+  const Get& follower = StartSharedGet(second_);
+  network_.RunFor(transfer_time_ / 2);
+  process_.process.Pause();
+  second_.process.Pause();
+  const std::string new_value = StoreKey(kKey, kValueSize, std::get<1>(GetParam()));
+  network_.RunFor(kClaimDuration);
+  second_.process.Resume();
+  EXPECT_EQ(FinishGet(follower, new_value), "hit");
+  EXPECT_EQ(GetCounter("takeover"), 2);  // For the missing pieces, and for the new version.
+  process_.process.Resume();
 }
 
 TEST_P(SharedTransferTest, GetsSucceedWithoutRoom) {

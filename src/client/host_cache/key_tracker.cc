@@ -19,22 +19,23 @@ CacheHint KeyTracker::PrepareRead(bool is_whole_value) {
   KeySlot* key =
       is_whole_value ? &cache_.directory.AddKey(hash_, now) : cache_.directory.FindKey(hash_);
   if (key == nullptr || key->is_uncacheable != 0) return {};
+  CacheHint hint;
+  // Even a get of a cached key claims it, since it may have been overwritten. The claim precedes
+  // the look-up, because the previous holder records its version before it releases the claim.
+  if (is_whole_value) {
+    const Duration round_trip_time = state_.scheduler.GetWindow().GetRoundTripTime();
+    hint.omits_prefix = !claim_.TryAcquire(key->claim, now, kClaimDuration + 2 * round_trip_time);
+    if (hint.omits_prefix) awaited_claim_ = key->claim;
+    key->has_waiter = hint.omits_prefix ? 1 : 0;
+  }
   if (const VersionSlot* version = cache_.directory.FindVersion(key->version_hash)) {
     // In this order, because a fetcher completes its entry before it releases its claim.
     if ((is_whole_value && Claim::IsLive(version->claim, now)) ||
         (state_.tuning.retain_values && cache_.entries.HasCompleteEntry(version->entry_id))) {
-      return {.stripe_id = key->stripe_id.load()};
+      hint.stripe_id = key->stripe_id.load();
     }
   }
-  if (!is_whole_value) return {};
-  const Duration round_trip_time = state_.scheduler.GetWindow().GetRoundTripTime();
-  if (claim_.TryAcquire(key->claim, now, kClaimDuration + 2 * round_trip_time)) {
-    key->has_waiter = 0;
-    return {};
-  }
-  awaited_claim_ = key->claim;
-  key->has_waiter = 1;
-  return {.omits_prefix = true};
+  return hint;
 }
 
 bool KeyTracker::IsAwaitingEarlierGet() const {

@@ -202,9 +202,8 @@ void SharedValue::VerifyPieces() {
   const TimePoint now = context_.environment.GetTime();
   const TimePoint verification_time = header.verification_time;
   const bool is_unchanged = stamp != 0 && stamp == header.verified_stamp &&
-                            verification_time <= now &&
                             verification_time > now - kVerificationInterval;
-  if (!is_unchanged && header.completion_time.load() <= start_time_) {
+  if (verification_time > now || (!is_unchanged && verification_time <= start_time_)) {
     verified_stamp_ = stamp;
     copies.resize(GetPieceCount());
     for (size_t index = 0; index < copies.size(); ++index) copies[index].piece_index = index;

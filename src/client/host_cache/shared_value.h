@@ -76,7 +76,7 @@ class SharedValue {
   void CopyNewPieces();
   // those that overlap `ranges`, with a copy;
   void CopyRanges(const std::vector<ValueRange>& ranges);
-  // or all, unless they were written after the get started or are known to be unchanged.
+  // or all, unless that has happened since the get started, or nothing can have changed them.
   void VerifyPieces();
   // Returns whether the open entry has failed a check in any process. Requires that the value is
   // not busy.
