@@ -71,11 +71,29 @@ and up to 8 loops started from 70%.
 | extra loops on a link | 10 Gbit/s | the only run that added one had the p99 of 459 ms | they start from 90% there |
 | no receive threshold, one loop | 10 Gbit/s | p99 372, 330, 330 ms; client CPU 1.47, 1.54, 1.50 s/GB instead of 1.33, 1.51, 1.37 | kept: 8% less client CPU |
 | no I/O threads | 10 Gbit/s | CPU 2.17, 2.30, 2.41 s/GB, but p99 451, 432, 448 ms | rejected: the p99 is the main number |
-| no I/O threads | loopback, 32 processes, 8 gets for each set | 23.8, 20.3, 21.8 GB/s instead of 20.5, 15.5, 19.7 | see below |
+| no I/O threads | loopback, 32 processes, 8 gets for each set | 23.8, 20.3, 21.8 GB/s instead of 20.5, 15.5, 19.7 | [see below](#a-saturated-machine) |
 
 **System calls.** A daemon ignores `SIGPIPE`, so it no longer masks it: 5 calls for a zero-copy reply instead of 7, which were 0.2% of a node's samples. The edge-triggered eventfd is
 no longer read: one call less for each posted call. `SO_RCVLOWAT` applied only while I/O threads ran; it now follows the loop's rate, on nodes too. The writes of one iteration were already combined for each peer.
 io_uring would batch the entries into the kernel, which are 1 to 2% of the samples, and not the wakeups or the network stack. It was not built; [transport.md](transport.md) has its earlier numbers.
+
+### A saturated machine
+
+When clients and nodes use every core, I/O threads only add wakeups. [An experiment](../experiments/preemption_backoff) compares a transfer's CPU time with its duration, and starts no thread
+while over 10% is missing. On 8 cores, in one run each, 8 processes moved 11.6 GB/s instead of 10.3, and a lone 64 MiB get took 4.4 ms instead of 4.7.
+It is not adopted. On a link, a client with a busy host needs its threads most, so the rule could apply only to a cluster on the same machine. There a slow page fault looks like preemption, and then
+delays the other calls, and tests on a loaded machine would no longer run the I/O threads.
+
+## What limits the missed targets
+
+The profiles are those of the 8 shared cores, so compare their figures only with each other.
+
+| target | limit | evidence |
+| --- | --- | --- |
+| CPU for each byte on a link: 1.1 times memcached's | The size of a request. A link's window of about 1 MiB needs four senders at once, so each 256 KiB cost a request, a node's wakeup and two of the client's. memcached has one request for 15 MB. | Requests of 512 KiB and 1 MiB lowered the link's use from 0.91 to 0.82 and 0.66, and saved only 10%. Even with one thread, which fails the p99, the ratio is 1.3 to 1.6. More than half of a node's samples are in `splice`, mostly in the emulated link's per-packet work. |
+| Loopback at saturation: twice memcached's throughput | Memory traffic. The client's receive copy, its second copy, the checksum and the benchmark's comparison are a third of all samples. | memcached needs 0.48 CPU s/GB, so the target allows 0.24. Those four alone take about 0.2 of our 0.6, before any node's work. |
+| One 64 MiB get within 1.15 times the 5.4 ms of 100 Gbit/s | The emulated link, which carries 11.1 GB/s at best, or 6.0 ms for the value. A round trip and the benchmark's check add about 0.5 ms. | The get takes about 8 ms. Fixed windows of 2 to 16 MiB and a switch buffer of 32 MB gave 9.2 to 10.7 ms. Runs without any drop still retransmitted 50 to 450 segments for each get, probably because veth reorders packets across cores. |
+| Half the CPU time of a `scaled` call | The count of messages. Each wakes an idle node with cold caches, and the injected delay wakes it again. | A request is one send, one receive and one wait on each side. No function of the product exceeds 3% of a node's samples. |
 
 ## Wrong guesses
 
