@@ -16,10 +16,8 @@ namespace stripecache {
 namespace {
 
 constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
-// The plain text of one read from the socket.
+// The plain text of one system call. journal/tls.md compares sizes.
 constexpr size_t kBatchBytes = 256 * kKiB;
-// And of one send. The link carries these bytes while the next are encrypted (journal/tls.md).
-constexpr size_t kSendBytes = 64 * kKiB;
 static_assert(kBatchBytes + 2 * kRecordBytes <= CiphertextBuffer::kSizeBytes);
 constexpr size_t kMaxExtraPeekCount = 8;
 // What OpenSSL allocates for a connection until its handshake is complete.
@@ -399,11 +397,11 @@ Result<size_t> TlsStream::WritePlainText(std::span<iovec> buffers, bool has_more
   size_t space = requested_size > kRecordBytes ? GetSendBufferSpace(socket_) : 0;
   while (size < requested_size) {
     const size_t batch_size = std::min(
-        requested_size - size, std::clamp(space - space % kRecordBytes, kRecordBytes, kSendBytes));
+        requested_size - size, std::clamp(space - space % kRecordBytes, kRecordBytes, kBatchBytes));
     const Status status = EncryptBuffers(cursor, batch_size);
     if (!status.IsOk()) return failure_ = status;
     size += batch_size;
-    RETURN_IF_ERROR(SendOutput(has_more || size < requested_size));
+    RETURN_IF_ERROR(SendOutput(has_more && size == requested_size));
     has_unreported_byte_ = !unsent_output_.empty();
     if (has_unreported_byte_) return size - 1;
     space -= std::min(space, batch_size);
