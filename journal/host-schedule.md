@@ -13,7 +13,7 @@ Each process scheduled the shared link alone, so with one get in each there was 
 | A file in `/dev/shm` | Any user could truncate it, which raises SIGBUS in every reader. |
 | A System V segment | Chosen. Its size is fixed. It outlives its processes, at 21 KiB for each network namespace. |
 
-No process wakes another, since a futex cannot join an epoll set. A waiting process divides the bytes ahead of it by the link's rate, and sleeps that long, at most 1 ms on a fast link. The window's queue hides the error.
+No process wakes another, which [gained nothing](#a-wakeup-between-processes). A waiting process divides the bytes ahead of it by the link's rate, and sleeps that long, at most 1 ms on a fast link. The window's queue hides the error.
 
 A first version only guaranteed a minimum share, so a process that claimed the link without using it kept a 5 MiB get from finishing in 30 simulated seconds. Claims now count only while the host's delivered bytes rise.
 
@@ -35,6 +35,50 @@ Publishing every late request as a slow node would mark about a third of 32 node
 | half-life 64 MiB, cap 16 | 13.8 | 289 | 740 | 43.3 |
 
 A fixed share of 25% was the expected winner. Aging with a cap of 4 has a lower p50 and p99, and cannot become first come, first served either. The product approximates its curve by a line, and gives the oldest get one grant in 32.
+
+### A floor for aging
+
+With a cap alone, an old get of 30 MiB passes a new one of 8 MiB, and the median get pays for that. The p99 depends only on the order
+among the largest gets. So no get now ages below 8 MiB. The same program gives the roofline of each row, in ms:
+
+| order | load | p50 | p99 | p99.9 | p99 under 4 MiB |
+| --- | --- | --- | --- | --- | --- |
+| equal shares, as with memcached | 80% | 30.7 | 658 | 1,215 | 61.4 |
+| cap 4, 3% for the oldest | 80% | 9.5 | 330 | 911 | 8.4 |
+| the same with the floor (chosen) | 80% | 8.5 | 331 | 914 | 5.5 |
+| equal shares | 50% | 12.5 | 185 | 307 | 17.2 |
+| shortest remaining first | 50% | 7.7 | 143 | 290 | 4.9 |
+| the chosen order | 50% | 7.8 | 138 | 219 | 5.0 |
+
+The ideal gains over equal shares are 3.6x, 2.0x and 11x at 80%. **At 50% the ideal gain in p50 is 1.6x,** because the median get of 8 MiB
+needs 7.0 ms of the link in any order. A target of 2x there needs fewer bytes, or a peer that is slower than equal shares.
+
+The p99 depends on the link's efficiency far more than on the order. With the product's formula it is 350, 466 and 788 ms when payload
+fills 0.956, 0.92 and 0.88 of a busy link. A floor of 12 MiB gained 0.2 ms of p50 and cost 6% of the p99. A cap of 8 lowered the p99.9
+by a quarter, but raised the p99 by 15% on an efficient link.
+
+On four emulated hosts that were overloaded for lack of cores, the floor alone lowered p50 from 30.2, 28.6 and 24.7 ms to 21.7, 19.5 and
+16.8 ms, and the p99 up to 4 MiB from 27.3, 24.8 and 26.3 ms to 25.2, 19.1 and 19.1 ms (three seeds of 2,000 gets).
+
+## A wakeup between processes
+
+Sixteen processes use less of a saturated link than one, and the suspect was the sleep on an estimate.
+`experiments/read_policies/futex_wakeup.patch` lets the previous process wake the next one. These are three runs of 3 s on an idle
+machine, with 16 calls, gets and sets, and 8 cores for each run.
+
+| variant | share of the link | retransmitted segments |
+| --- | --- | --- |
+| one process | 0.930, 0.927, 0.931 | 18,000 to 22,000 |
+| 16 processes, sleeping (kept) | 0.886, 0.914, 0.906 | 37,000 to 43,000 |
+| woken by a futex | 0.894, 0.907, 0.911 | 34,000 to 42,000 |
+| both | 0.895, 0.902, 0.908 | 39,000 to 40,000 |
+| sleeping, with `tcp_slow_start_after_idle=0` | 0.911, 0.905, 0.911 | 36,000 to 41,000 |
+| sleeping, with a queue of 1.5 MiB | 0.915, 0.912, 0.922 | 36,000 to 39,000 |
+
+The wakeup gains nothing, and needs a thread in each process. The estimate uses the highest recent rate, so a process wakes early and not late,
+and its last sleep of at most 150 us ends while the queue still holds 600 us. The extra retransmissions explain 0.007 of the gap of 0.027.
+None follows a drop: the emulated link reorders packets between cores, and 512 rarely used connections learn that later than 32 busy ones.
+The larger queue raised the p50 up to 4 MiB from 3.6 to 4.8 ms.
 
 ## Batches
 

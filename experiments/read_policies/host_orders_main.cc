@@ -1,4 +1,4 @@
-// Compares orders of gets on an ideal 10 Gbit/s link at 80% load. See journal/host-schedule.md.
+// Compares orders of gets on an ideal 10 Gbit/s link at two loads. See journal/host-schedule.md.
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -20,6 +20,7 @@ struct Order {
   double max_half_life_count = 0;
   double aging_floor_mib = 64;  // The part of a priority above this ages beyond the cap.
   bool is_round_robin = false;
+  double min_aged_mib = 0;  // No get ages to a priority below this.
 };
 
 struct Get {
@@ -34,9 +35,9 @@ double GetQuantile(std::vector<double>& values, double fraction) {
   return values[static_cast<size_t>(static_cast<double>(values.size()) * fraction)];
 }
 
-void SimulateOrder(const Order& order) {
+void SimulateOrder(const Order& order, double load) {
   std::mt19937_64 random(1);
-  std::exponential_distribution<> interval_ms(0.8 * kLinkMibPerMs / (63 / std::log(64.0)));
+  std::exponential_distribution<> interval_ms(load * kLinkMibPerMs / (63 / std::log(64.0)));
   std::vector<Get> queue;
   std::vector<double> latencies_ms;
   std::vector<double> small_latencies_ms;
@@ -48,7 +49,9 @@ void SimulateOrder(const Order& order) {
   const auto compute_priority = [&](const Get& get) {
     const double half_life_count = (delivered_mib - get.arrival_position_mib) / order.half_life_mib;
     const double capped_count = std::min(half_life_count, order.max_half_life_count);
-    const double aged_mib = get.remaining_mib * std::exp2(-capped_count);
+    const double aged_mib =
+        std::max(get.remaining_mib * std::exp2(-capped_count),
+                 std::min(get.remaining_mib, order.min_aged_mib + get.remaining_mib / 1024));
     const double floor_mib = std::min(aged_mib, order.aging_floor_mib);
     return floor_mib + (aged_mib - floor_mib) * std::exp2(capped_count - half_life_count);
   };
@@ -74,7 +77,7 @@ void SimulateOrder(const Order& order) {
     if (get->size_mib < 4) small_latencies_ms.push_back(latencies_ms.back());
     queue.erase(get);
   }
-  fmt::print("| {} | {:.1f} | {:.0f} | {:.0f} | {:.1f} |\n", order.name,
+  fmt::print("| {} | {} | {:.1f} | {:.0f} | {:.0f} | {:.1f} |\n", order.name, load,
              GetQuantile(latencies_ms, 0.5), GetQuantile(latencies_ms, 0.99),
              GetQuantile(latencies_ms, 0.999), GetQuantile(small_latencies_ms, 0.99));
 }
@@ -89,9 +92,11 @@ int main() {
                           {"half-life 256 MiB", 0, 256, 99},
                           {"half-life 128 MiB, cap 4", 0, 128, 2},
                           {"the same, with 6.25% for the oldest", 0.0625, 128, 2},
+                          {"cap 4, 3% for the oldest", 0.03125, 128, 2},
+                          {"the same, with a floor of 8 MiB", 0.03125, 128, 2, 64, false, 8},
                           {"cap 4, and further aging down to 6 MiB", 0, 128, 2, 6},
                           {"half-life 128 MiB, cap 16", 0, 128, 4},
                           {"half-life 64 MiB, cap 16", 0, 64, 4}}) {
-    SimulateOrder(order);
+    for (const double load : {0.5, 0.8}) SimulateOrder(order, load);
   }
 }

@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kMinSilenceMargin = 500us;
 constexpr double kMaxMarginFactor = 32;
+// Congestion raises both the margin and its factor. Their product would let a paused node delay a
+// get for a second, so the factor adds at most this much, or doubles the margin.
+constexpr Duration kMaxAddedMargin = 50ms;
 // The oldest transfer gets its share once it has waited for this much.
 constexpr uint64_t kMinStarvationBytes = 8 * kMiB;
 
@@ -315,8 +318,9 @@ void LinkScheduler::RecordReply(TimePoint request_time, TimePoint now, bool is_i
 // TCP repairs a lost packet within about two round trips, queueing included.
 Duration LinkScheduler::GetSilenceMargin(Duration reply_timeout) const {
   const Duration queue_delay = latest_reply_delay_ - window_.GetRoundTripTime();
-  return std::chrono::duration_cast<Duration>(
-      margin_factor_ * std::max({reply_timeout, 3 * queue_delay, kMinSilenceMargin}));
+  const Duration margin = std::max({reply_timeout, 3 * queue_delay, kMinSilenceMargin});
+  return std::min(std::chrono::duration_cast<Duration>(margin_factor_ * margin),
+                  margin + std::max(margin, kMaxAddedMargin));
 }
 
 void LinkScheduler::RecordRequestOutcome(bool is_late) {

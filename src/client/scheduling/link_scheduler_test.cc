@@ -159,6 +159,13 @@ TEST_F(LinkSchedulerTest, AvoidsDistantAndSlowHolders) {
   }
 }
 
+TEST_F(LinkSchedulerTest, LateRequestsAtMostDoubleALongSilenceMargin) {
+  LinkScheduler& scheduler = client_.state.scheduler;
+  for (int count = 0; count < 100; ++count) scheduler.RecordRequestOutcome(/*is_late=*/true);
+  EXPECT_GE(scheduler.GetSilenceMargin(1ms), 32ms);
+  EXPECT_EQ(scheduler.GetSilenceMargin(100ms), 200ms);
+}
+
 TEST_F(LinkSchedulerTest, OverwritesDoNotRestartASlowGet) {
   const std::string value = StoreValue(kLargeSize);
   const Get& get = StartGet(AddLinkClient({.bytes_per_second = 10 * kBytesPerSecondPerMbit}));
