@@ -30,12 +30,13 @@ struct LinkTable {
 
   alignas(64) std::atomic<uint64_t> delivered_bytes;
   std::atomic<uint64_t> last_owner_id;
-  // Release 0.3.1 has padding in place of the next five fields.
+  // Release 0.3.1 has padding in place of the next six fields.
   std::atomic<TimePoint> paced_until;          // See LinkScheduler::paced_until_.
   std::atomic<TimePoint> unqueued_reply_time;  // See LinkWindow::IsUnqueuedDelay.
   std::atomic<TimePoint> competition_time;     // When transfers last overlapped.
-  std::atomic<uint64_t> stall_bytes;           // See LinkWindow::GetStallBytes.
-  std::atomic<TimePoint> stall_bytes_time;
+  std::atomic<uint64_t> stall_bytes;           // These two are a LinkWindow::Allowance.
+  std::atomic<uint64_t> sender_bytes;
+  std::atomic<TimePoint> allowance_time;
   // No slot from this index on has been used, so readers skip their cache lines.
   alignas(64) std::atomic<uint64_t> end_slot_index;
   std::array<Slot, 128> slots;

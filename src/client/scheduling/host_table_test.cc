@@ -164,6 +164,18 @@ TEST_F(HostTableTest, ProcessKeepsAMinimumShareAndDoesNotTimeOutWhileItYields) {
   EXPECT_GT(get.latency, 5s);
 }
 
+TEST_F(HostTableTest, ProcessTakesOverARecentAllowanceAndDropsItOnABusyLink) {
+  SimulatedClient& client = AddProcess();
+  const LinkWindow& window = client.state.scheduler.GetWindow();
+  LinkShare(table_->downlink).PublishAllowance(first_process_->GetTime(), {0, 2 * kMiB});
+  const Get& get = StartGet(client);
+  network_.RunFor(100us);
+  EXPECT_EQ(window.GetAllowance().sender_bytes, 2 * kMiB);
+  EXPECT_TRUE(WaitForValue(get, long_value_));
+  for (int count = 0; count < 20; ++count) ASSERT_EQ(ReadValue(client, long_value_), "hit");
+  EXPECT_LT(window.GetAllowance().sender_bytes, kMiB);
+}
+
 TEST_F(HostTableTest, RandomBytesInTheTableCostNoTime) {
   const Get& get = StartGet(AddProcess());
   while (!get.status) {

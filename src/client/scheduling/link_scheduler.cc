@@ -28,7 +28,7 @@ constexpr int kMinimumShareDivisor = 32;
 // That of one block on the slowest supported link, with a margin.
 constexpr Duration kMaxRequestTime = 20ms;
 // A process that starts a transfer takes over what another has learned within this time.
-constexpr Duration kStallBytesLifetime = 10s;
+constexpr Duration kAllowanceLifetime = 10s;
 
 // A transfer that has the host's link to itself doubles its requests, from the first size to the
 // second. With fewer than three at once, the link would idle whenever a sender is slow.
@@ -68,7 +68,7 @@ void LinkScheduler::RecordDelivery(TimePoint now, uint64_t own_bytes) {
     if (share_ && share_->HasUnqueuedReplySince(measured_until_, now))
       window_.RecordUnqueuedReply();
     window_.RecordDelivery(size_bytes, elapsed_time);
-    if (share_ && own_bytes > 0) share_->PublishStallBytes(now, window_.GetStallBytes());
+    if (share_ && own_bytes > 0) share_->PublishAllowance(now, window_.GetAllowance());
   }
   delivered_bytes_ += size_bytes;
   measured_until_ = std::max(measured_until_, now);
@@ -77,9 +77,9 @@ void LinkScheduler::RecordDelivery(TimePoint now, uint64_t own_bytes) {
 void LinkScheduler::PublishState(TimePoint now) {
   if (!is_active_) {
     wait_start_time_ = other_progress_time_ = now;
-    if (const auto stall_bytes =
-            share_ ? share_->ReadStallBytes(now - kStallBytesLifetime, now) : std::nullopt)
-      window_.SetStallBytes(*stall_bytes);
+    if (const auto allowance =
+            share_ ? share_->ReadAllowance(now - kAllowanceLifetime, now) : std::nullopt)
+      window_.SetAllowance(*allowance);
   }
   is_active_ = outstanding_bytes_ > 0 || !queue_.empty();
   if (!share_) return;

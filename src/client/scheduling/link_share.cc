@@ -107,14 +107,17 @@ bool LinkShare::HasCompetitionSince(TimePoint start_time, TimePoint now) const {
   return IsBetween(table_.competition_time, start_time, now);
 }
 
-void LinkShare::PublishStallBytes(TimePoint now, uint64_t size_bytes) {
-  table_.stall_bytes.store(size_bytes, kRelaxed);
-  table_.stall_bytes_time.store(now, kRelaxed);
+void LinkShare::PublishAllowance(TimePoint now, const LinkWindow::Allowance& allowance) {
+  table_.stall_bytes.store(allowance.stall_bytes, kRelaxed);
+  table_.sender_bytes.store(allowance.sender_bytes, kRelaxed);
+  table_.allowance_time.store(now, kRelaxed);
 }
 
-std::optional<uint64_t> LinkShare::ReadStallBytes(TimePoint start_time, TimePoint now) const {
-  if (!IsBetween(table_.stall_bytes_time, start_time, now)) return std::nullopt;
-  return table_.stall_bytes.load(kRelaxed);
+std::optional<LinkWindow::Allowance> LinkShare::ReadAllowance(TimePoint start_time,
+                                                              TimePoint now) const {
+  if (!IsBetween(table_.allowance_time, start_time, now)) return std::nullopt;
+  return LinkWindow::Allowance{table_.stall_bytes.load(kRelaxed),
+                               table_.sender_bytes.load(kRelaxed)};
 }
 
 }  // namespace stripecache

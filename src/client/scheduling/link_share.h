@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "client/scheduling/host_table.h"
+#include "client/scheduling/link_window.h"
 
 namespace stripecache {
 
@@ -43,9 +44,9 @@ class LinkShare {
   bool HasUnqueuedReplySince(TimePoint start_time, TimePoint now) const;
   void PublishCompetition(TimePoint now);
   bool HasCompetitionSince(TimePoint start_time, TimePoint now) const;
-  void PublishStallBytes(TimePoint now, uint64_t size_bytes);
-  // Returns nothing unless a process has published a size since `start_time`.
-  std::optional<uint64_t> ReadStallBytes(TimePoint start_time, TimePoint now) const;
+  void PublishAllowance(TimePoint now, const LinkWindow::Allowance& allowance);
+  // Returns nothing unless a process has published one since `start_time`.
+  std::optional<LinkWindow::Allowance> ReadAllowance(TimePoint start_time, TimePoint now) const;
 
  private:
   bool OwnsSlot() const;

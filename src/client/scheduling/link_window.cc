@@ -40,6 +40,7 @@ constexpr uint64_t kMaxStallBytes = 16 * kMiB;
 constexpr int kMaxSenderRoundTrips = 16;
 constexpr Duration kMaxSenderTime = 24ms;
 constexpr uint64_t kMaxSenderBytes = 8 * kMiB;
+constexpr double kMaxSenderStepBytes = 2 * kMiB;
 // A long path allows this many bandwidth-delay products instead. Each process has connections of
 // its own, so with more processes each is more often in slow start.
 constexpr double kSenderPathsPerProcess = 0.25;
@@ -67,8 +68,9 @@ uint64_t LinkWindow::GetRequestSize(uint64_t window_bytes) const {
          kBlockBytes;
 }
 
-void LinkWindow::SetStallBytes(uint64_t size_bytes) {
-  if (size_bytes <= kMaxStallBytes) stall_bytes_ = size_bytes;
+void LinkWindow::SetAllowance(const Allowance& allowance) {
+  if (allowance.stall_bytes <= kMaxStallBytes) stall_bytes_ = allowance.stall_bytes;
+  if (allowance.sender_bytes <= kMaxSenderBytes) sender_bytes_ = allowance.sender_bytes;
 }
 
 Duration LinkWindow::GetTransferTime(uint64_t size_bytes) const {
@@ -155,7 +157,7 @@ void LinkWindow::EndRound() {
   const bool has_queue =
       has_reply && round_.min_reply_delay > target_delay && round_.idle_time < round_.busy_time / 8;
 
-  UpdateSenderBytes(max_rate_ * ToSeconds(round_trip_time_));
+  if (max_rate_ > 0) UpdateSenderBytes(max_rate_ * ToSeconds(round_trip_time_));
   const double rate = MeasureRate();
   const double previous_max_rate = max_rate_;
   // A low rate says nothing about the link if the client had nothing more to request.
@@ -196,19 +198,24 @@ void LinkWindow::UpdateSenderBytes(double path_bytes) {
   auto size = static_cast<double>(sender_bytes_);
   const double rate = static_cast<double>(round_.delivered_bytes) / ToSeconds(round_.busy_time);
   if (!round_.has_unqueued_reply) {
-    size *= 0.75;
+    const double queue_bytes = rate * ToSeconds(round_.min_reply_delay - round_trip_time_);
+    size -= std::clamp(queue_bytes / 2, size / 8, size / 4);
   } else if (rate >= kMinSteadyRate * max_rate_ && rate <= kMinRateGain * max_rate_) {
     size -= size / 16;
   } else if (round_.full_time > round_.busy_time * 2 / 3) {
-    size += std::max(path_bytes / 4, static_cast<double>(GetSize()) / 8);
+    const auto window_bytes = static_cast<double>(GetSize());
+    size += std::max({path_bytes / 4, window_bytes / 8,
+                      std::min({2 * path_bytes, window_bytes / 2, kMaxSenderStepBytes})});
   }
   const double path_count =
       IsLongPath() ? std::min(kSenderPathsPerProcess * process_count_, kMaxSenderPaths) : 0;
   const uint64_t max_bytes =
       std::min(GetTransferSize(std::min(kMaxSenderRoundTrips * round_trip_time_, kMaxSenderTime)),
                kMaxSenderBytes);
-  sender_bytes_ = static_cast<uint64_t>(
-      std::min(size, std::max(static_cast<double>(max_bytes), path_count * path_bytes)));
+  // The first rates of a new process are too low to overrule the allowance that it has taken over.
+  const uint64_t limit_bytes =
+      std::max({max_bytes, static_cast<uint64_t>(path_count * path_bytes), sender_bytes_ / 8 * 7});
+  sender_bytes_ = std::min(static_cast<uint64_t>(size), limit_bytes);
 }
 
 }  // namespace stripecache

@@ -22,6 +22,12 @@ class LinkWindow {
   // The link stays busy while one of this many requests is being replaced by the next.
   static constexpr int kMinRequestCount = 4;
 
+  // The parts of the window for bytes that are neither on the path nor in the link's queue.
+  struct Allowance {
+    uint64_t stall_bytes = 0;
+    uint64_t sender_bytes = 0;
+  };
+
   // See ClientTuning::fixed_window_bytes. With `is_uplink`, only whole requests count as delivered.
   LinkWindow(std::optional<uint64_t> fixed_bytes, bool is_uplink)
       : fixed_bytes_(fixed_bytes), is_uplink_(is_uplink) {}
@@ -29,9 +35,9 @@ class LinkWindow {
   uint64_t GetSize() const {
     return fixed_bytes_.value_or(size_bytes_ + stall_bytes_ + sender_bytes_);
   }
-  uint64_t GetStallBytes() const { return stall_bytes_; }
-  // Takes the value of another process, which has used the link more recently.
-  void SetStallBytes(uint64_t size_bytes);
+  Allowance GetAllowance() const { return {stall_bytes_, sender_bytes_}; }
+  // Takes that of the process that has last used the link. Ignores parts that are out of range.
+  void SetAllowance(const Allowance& allowance);
   // Returns whether the bandwidth-delay product exceeds the queue, so that requests need a pace.
   bool IsLongPath() const {
     return !fixed_bytes_ && GetTransferSize(round_trip_time_) > GetMaxQueueSize();
