@@ -26,9 +26,8 @@ constexpr Duration kMinRoundTime = 50ms;
 constexpr Duration kMaxDeliveryGap = 20ms;
 constexpr Duration kMaxPathJitter = 8ms;
 
-// The window doubles when it has left the link idle for this long. Its part for stalls decays in
-// eight times as long, so that part stays small while the link is idle for a few percent of the
-// time.
+// stall_bytes_ gains a window when the link has been idle for this long. It decays in eight times
+// as long, so it exceeds the window only if the link is idle for over an eighth of the time.
 constexpr Duration kStallGrowthTime = 20ms;
 constexpr Duration kStallDecayTime = 8 * kStallGrowthTime;
 constexpr Duration kMinStallTime = 1ms;
@@ -37,6 +36,8 @@ constexpr Duration kMaxStallTime = 150ms;
 constexpr uint64_t kMaxStallBytes = 16 * kMiB;
 
 // Limits on the bytes that wait in senders, for a core or for TCP's own window.
+// Senders within kMaxLocalRoundTrip get none: they catch up in a burst that no pace can limit.
+constexpr Duration kMaxLocalRoundTrip = 300us;
 constexpr int kMaxSenderRoundTrips = 16;
 constexpr Duration kMaxSenderTime = 24ms;
 constexpr uint64_t kMaxSenderBytes = 8 * kMiB;
@@ -45,6 +46,8 @@ constexpr double kMaxSenderStepBytes = 2 * kMiB;
 // its own, so with more processes each is more often in slow start.
 constexpr double kSenderPathsPerProcess = 0.25;
 constexpr double kMaxSenderPaths = 8;
+// In these first rounds, the rate rises because the rest of the window does.
+constexpr size_t kStartupRoundCount = 3;
 // A rate between these multiples of the highest recent one is steady.
 constexpr double kMinSteadyRate = 0.85;
 constexpr double kMinRateGain = 1.04;
@@ -102,7 +105,7 @@ void LinkWindow::RecordDelivery(uint64_t size_bytes, Duration busy_time) {
   current_gap_ += busy_time;
   if (size_bytes == 0 || round_.busy_time == 0s) return;
   UpdateStallBytes(size_bytes, std::exchange(current_gap_, 0s));
-  if ((round_.delivered_bytes >= std::max(size_bytes_ + stall_bytes_, kMinRoundBytes) &&
+  if ((round_.delivered_bytes >= std::max(GetPacedSize(), kMinRoundBytes) &&
        round_.busy_time >= round_trip_time_) ||
       round_.busy_time >= std::max(2 * round_trip_time_, kMinRoundTime)) {
     EndRound();
@@ -112,7 +115,7 @@ void LinkWindow::RecordDelivery(uint64_t size_bytes, Duration busy_time) {
 // A link that is the bottleneck delivers continuously, however long its queue is. So unlike a
 // delay, a gap tells a stall from a queue.
 void LinkWindow::UpdateStallBytes(uint64_t size_bytes, Duration gap) {
-  const uint64_t window_bytes = size_bytes_ + stall_bytes_;
+  const uint64_t window_bytes = GetPacedSize();
   // Concurrent uploads can all end together.
   const uint64_t burst_bytes = is_uplink_ ? window_bytes + kBlockBytes : window_bytes / 2;
   const Duration max_normal_gap = std::max(
@@ -157,7 +160,7 @@ void LinkWindow::EndRound() {
   const bool has_queue =
       has_reply && round_.min_reply_delay > target_delay && round_.idle_time < round_.busy_time / 8;
 
-  if (max_rate_ > 0) UpdateSenderBytes(max_rate_ * ToSeconds(round_trip_time_));
+  if (rate_count_ >= kStartupRoundCount) UpdateSenderBytes(max_rate_ * ToSeconds(round_trip_time_));
   const double rate = MeasureRate();
   const double previous_max_rate = max_rate_;
   // A low rate says nothing about the link if the client had nothing more to request.
@@ -209,9 +212,9 @@ void LinkWindow::UpdateSenderBytes(double path_bytes) {
   }
   const double path_count =
       IsLongPath() ? std::min(kSenderPathsPerProcess * process_count_, kMaxSenderPaths) : 0;
-  const uint64_t max_bytes =
-      std::min(GetTransferSize(std::min(kMaxSenderRoundTrips * round_trip_time_, kMaxSenderTime)),
-               kMaxSenderBytes);
+  const Duration max_time = std::clamp<Duration>(
+      kMaxSenderRoundTrips * (round_trip_time_ - kMaxLocalRoundTrip), 0s, kMaxSenderTime);
+  const uint64_t max_bytes = std::min(GetTransferSize(max_time), kMaxSenderBytes);
   // The first rates of a new process are too low to overrule the allowance that it has taken over.
   const uint64_t limit_bytes =
       std::max({max_bytes, static_cast<uint64_t>(path_count * path_bytes), sender_bytes_ / 8 * 7});

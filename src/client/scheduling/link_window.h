@@ -1,6 +1,7 @@
 // Learns how many requested bytes a host may have outstanding in one direction of its link.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -14,15 +15,16 @@ namespace stripecache {
 // processes that share a HostTable. It follows the queueing delay, so it also yields to traffic
 // that it cannot count. It changes once in each round, which is the delivery of one window.
 //
-// Two further parts are zero while that keeps the link busy. One covers stalls of the client, the
-// nodes or the path, and the other the bytes that wait in slow senders.
+// Two allowances have no effect while that keeps the link busy. One covers stalls of the client,
+// the nodes or the path, and the other the bytes that wait in slow senders.
 // journal/transfer-scheduling.md and journal/stalls-and-long-paths.md compare other rules.
 class LinkWindow {
  public:
   // The link stays busy while one of this many requests is being replaced by the next.
   static constexpr int kMinRequestCount = 4;
 
-  // The parts of the window for bytes that are neither on the path nor in the link's queue.
+  // For bytes that are neither on the path nor in the link's queue. `stall_bytes` is a lower bound
+  // on the window, and `sender_bytes` adds to it.
   struct Allowance {
     uint64_t stall_bytes = 0;
     uint64_t sender_bytes = 0;
@@ -32,9 +34,7 @@ class LinkWindow {
   LinkWindow(std::optional<uint64_t> fixed_bytes, bool is_uplink)
       : fixed_bytes_(fixed_bytes), is_uplink_(is_uplink) {}
 
-  uint64_t GetSize() const {
-    return fixed_bytes_.value_or(size_bytes_ + stall_bytes_ + sender_bytes_);
-  }
+  uint64_t GetSize() const { return fixed_bytes_.value_or(GetPacedSize() + sender_bytes_); }
   Allowance GetAllowance() const { return {stall_bytes_, sender_bytes_}; }
   // Takes that of the process that has last used the link. Ignores parts that are out of range.
   void SetAllowance(const Allowance& allowance);
@@ -44,8 +44,7 @@ class LinkWindow {
   }
   // Returns the time between two requests of `size_bytes` that spreads a window over a round trip.
   Duration GetPacingTime(uint64_t size_bytes) const {
-    return Duration(round_trip_time_ * size_bytes /
-                    fixed_bytes_.value_or(size_bytes_ + stall_bytes_));
+    return Duration(round_trip_time_ * size_bytes / fixed_bytes_.value_or(GetPacedSize()));
   }
   // Returns whether a reply with this delay has found the link's queue almost empty.
   bool IsUnqueuedDelay(Duration delay) const;
@@ -91,6 +90,9 @@ class LinkWindow {
     bool has_unqueued_reply = false;
   };
 
+  // Isolated stalls leave stall_bytes_ below size_bytes_, and so cannot overflow the switch's
+  // buffer.
+  uint64_t GetPacedSize() const { return std::max(size_bytes_, stall_bytes_); }
   // `gap` is the time without a delivery that `size_bytes` have ended.
   void UpdateStallBytes(uint64_t size_bytes, Duration gap);
   void EndRound();

@@ -77,6 +77,16 @@ TEST_F(LinkWindowTest, CoversTheMeanReplyTimeIfTheFastestReplyShowsNoQueue) {
   EXPECT_LT(GetLinkTime(window_.GetSize()), 5ms);
 }
 
+TEST_F(LinkWindowTest, IsolatedStallsDoNotEnlargeTheWindow) {
+  SetRoundTripTime(100us);
+  DeliverWindows(50);
+  for (int count = 0; count < 10; ++count) {
+    DeliverWindows(1, 10ms);
+    EXPECT_LT(window_.GetSize(), kMiB * 5 / 4);
+    DeliverWindows(100);
+  }
+}
+
 TEST_F(LinkWindowTest, PauseAddsNoBytesForStalls) {
   SetRoundTripTime(500us);
   DeliverWindows(50);
