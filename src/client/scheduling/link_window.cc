@@ -200,10 +200,12 @@ void LinkWindow::EndRound() {
 void LinkWindow::UpdateSenderBytes(double path_bytes) {
   auto size = static_cast<double>(sender_bytes_);
   const double rate = static_cast<double>(round_.delivered_bytes) / ToSeconds(round_.busy_time);
+  // The round's first block may have crossed the link before it.
+  const double rate_error = kBlockBytes / ToSeconds(round_.busy_time);
   if (!round_.has_unqueued_reply) {
     const double queue_bytes = rate * ToSeconds(round_.min_reply_delay - round_trip_time_);
     size -= std::clamp(queue_bytes / 2, size / 8, size / 4);
-  } else if (rate >= kMinSteadyRate * max_rate_ && rate <= kMinRateGain * max_rate_) {
+  } else if (rate >= kMinSteadyRate * max_rate_ && rate - rate_error <= kMinRateGain * max_rate_) {
     size -= size / 16;
   } else if (round_.full_time > round_.busy_time * 2 / 3) {
     const auto window_bytes = static_cast<double>(GetSize());
