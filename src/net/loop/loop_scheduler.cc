@@ -210,7 +210,8 @@ void LoopScheduler::AddSpareThreads(TimePoint now, uint64_t payload_bytes) {
   if (waiting_thread_count_ > 0) last_idle_time_ = now;
   // A large get needs its threads at once.
   size_t spare_count = now - last_idle_time_ > kMaxBusyTime ? 1 : 0;
-  if (payload_bytes >= kLargePayloadBytes && active_thread_count_ < max_thread_count_ / 2)
+  const size_t min_active_count = std::max<size_t>(max_thread_count_ / 2, 2);
+  if (payload_bytes >= kLargePayloadBytes && active_thread_count_ < min_active_count)
     spare_count = 2;
   while (waiting_thread_count_ + starting_thread_count_ < spare_count && ActivateThread()) {
   }
