@@ -81,7 +81,7 @@ Whether that machine's processor has AVX-512 was not checked. On the loaded deve
 | --- | --- | --- |
 | Latency within 10% | Met for single gets of 1 to 64 MiB, at 4%, and for the p99 of sets. Missed for the median of sets and of gets under load, at 19%, for the latter's p99, at 13%, and for gets of 1 MiB, at 32% | See below |
 | 25 Gbit/s | 99% of what plain text completes | Both stop at 20 Gbit/s in a run of 2 s, in which the slowest gets take over 1 s |
-| Memory of 32,000 processes | Met with OpenSSL 3.0. Missed with 3.6 if each process has both connections | An idle `SSL` object. With 3.6 both ends also negotiate ML-KEM, whose share was not measured |
+| Memory of 32,000 processes | Met with OpenSSL 3.0. Missed with 3.6 if each process has both connections | An idle `SSL` object. ML-KEM is not the cause: with 6,000 connections, a node with 3.6 needed 29 kB for each with it and 23 kB without |
 
 A get of 1 MiB is about 32 messages, and its link time is 0.84 ms, so 0.4 ms more is a third. The nodes pay twice as much for each byte of small gets as of large ones, so much of the cost is for each message.
 Their profile is flat: `memmove` has 4%, `malloc` and `free` 3%, and 3.0's look-ups of cipher parameters by name about 1%. Each of 32 processes runs that code with cold caches.

@@ -42,7 +42,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has an invalid token file, so revoked tokens stay valid."
+          summary: "{{ $labels.instance }} has an invalid token or TLS file, so its previous contents stay valid."
 
       - alert: StripecacheStateFileUnwritable
         expr: stripecache_state_file_unwritable == 1

@@ -307,8 +307,9 @@ std::vector<std::string> ListDaemonWarnings(const ClusterObservation& observatio
   }
   std::vector<std::string> warnings;
   for (const auto& errors : {token_file_errors, gateway_errors}) {
-    AppendDaemonWarning("a token file is invalid",
-                        "its previous tokens stay valid, revoked ones included", errors, warnings);
+    AppendDaemonWarning("a token file or TLS file is invalid",
+                        "its previous contents stay valid, revoked tokens included", errors,
+                        warnings);
   }
   AppendDaemonWarning("no memory keeper is running", "a crash or restart loses the memory",
                       keeper_errors, warnings);
