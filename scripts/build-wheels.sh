@@ -7,7 +7,8 @@ shift
 cd "$(dirname "$0")/.."
 
 # The libraries that a wheel contains.
-libraries=(fmt gmp isa-l libabseil-static libopenssl-static lz4-c nettle pybind11 spdlog xxhash zstd)
+libraries=(fmt gmp isa-l libabseil-static libopenssl-static lz4-c nettle pybind11 spdlog xxhash
+  zstd)
 tools=(auditwheel cmake gxx_linux-64=14 jq ninja patchelf pkg-config sysroot_linux-64=2.28 wheel)
 toolchain=$work_directory/toolchain
 

@@ -6,5 +6,6 @@ find_package(OpenSSL 3 REQUIRED)
 target_include_directories(stripecache_net SYSTEM PRIVATE ${OPENSSL_INCLUDE_DIR})
 if(OPENSSL_USE_STATIC_LIBS)
   target_link_libraries(stripecache_net PUBLIC OpenSSL::SSL)
-  set_source_files_properties(tls/openssl.cc PROPERTIES COMPILE_DEFINITIONS STRIPECACHE_LINK_OPENSSL)
+  set_source_files_properties(tls/openssl.cc PROPERTIES COMPILE_DEFINITIONS
+                                                        STRIPECACHE_LINK_OPENSSL)
 endif()
