@@ -67,11 +67,35 @@ A contiguous piece lies on one or two nodes, where a whole get has ten senders a
 that it needs. And an overwrite cuts a response in pieces short. So pieces are only for values above 64 MiB and for a gateway that is short of memory.
 Between two equal links, storing and forwarding doubles the time of a lone get, and pieces could win. That was not measured.
 
+### Throughput
+
+**The target of twice MinIO's throughput is missed on 16 cores, at 1.06x.** With the servers on 4 cores, one run gave 4.2 against 1.5 GB/s, so the cost of a byte is not the obstacle.
+One gateway does not use its cores, where MinIO's clients spread over 15 processes. On 8 cores, a quarter of the time was idle, and the rest had no single hot spot:
+
+| share of the servers' samples | work |
+| --- | --- |
+| 34% | The connections' threads: `splice`, and 8% for replacing the pages that it has sent |
+| 33% | The client's loops: the copy from the socket 8%, the copy from the staging buffer 5%, checksums 3% |
+| 30% | The nodes |
+| 15%, in all of them | Waking threads and switching between them |
+
+Four gateways on the same 4 cores reached 5.4 GB/s, which pointed to something that each process has once. That was the pool's 256 MiB of free buffers: 32 concurrent gets release more, so most large
+gets mapped and cleared new memory. The comparison above precedes that fix and the client's [extra loops](connection-ownership.md).
+
 ### Other changes
+
+The first two rows are from 8 reserved cores of a loaded machine, with clients that discard the bytes, in two alternating runs.
 
 | change | gain by itself |
 | --- | --- |
+| Free buffers may take half of `--memory` | 6.1 and 7.7 GB/s rose to 8.1 and 9.4 |
+| Sending pages by reference, as the Redis gateway does | None beyond the noise: 6.1 and 7.7 GB/s, against 7.6 in one run with a copy. Clearing the replacement pages costs what the copy did |
 | CRC-64/NVME by carry-less multiplication, instead of Boost's table | 0.39 to 10.7 GB/s on one core. Amazon's command line and C++ SDK send it by default |
+
+### Column scans
+
+Polars receives 1.02 to 1.45 times the bytes of 2 of 200 columns. The gateway receives up to 2.2 times, in a file of 15 MB, because a checksum covers 64 KiB: each column of 75 kB takes two or three blocks, and the footer one or two.
+Smaller blocks would change the stored format.
 
 ## Tests
 

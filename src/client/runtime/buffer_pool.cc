@@ -87,8 +87,11 @@ class FreeList {
   void ReleaseBlock(MutableByteSpan bytes) {
     used_bytes_ -= bytes.size();
     if (bytes.size() > kMaxFreeBytes) return UnmapBlock(bytes);
+    size_t max_free_bytes = kMaxFreeBytes;
     {
       const std::lock_guard lock(mutex_);
+      // A gateway's concurrent transfers release more than kMaxFreeBytes (journal/s3-gateway.md).
+      if (limit_bytes_) max_free_bytes = std::max(max_free_bytes, *limit_bytes_ / 2);
       blocks_.push_front({bytes, std::chrono::steady_clock::now()});
       free_bytes_ += bytes.size();
       if (!is_expiring_blocks_ && free_bytes_ > kMaxIdleBytes) {
@@ -96,7 +99,7 @@ class FreeList {
             StartLibraryThread("stripecache-gc", [this] { ExpireBlocks(); }).IsOk();
       }
     }
-    TrimBlocks(kMaxFreeBytes);
+    TrimBlocks(max_free_bytes);
   }
 
   // Frees the oldest of the blocks that were released before `cutoff`.
