@@ -1,5 +1,4 @@
-// Commits writes only with proof that their client was still connected once they had their
-// versions.
+// Commits writes only with proof that their client was connected once they had their versions.
 #pragma once
 
 #include <functional>

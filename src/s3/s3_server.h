@@ -1,5 +1,4 @@
-// Serves the connections of S3 clients: reads each request, authenticates it and runs its
-// operation.
+// Serves an S3 client's connection: reads each request, authenticates it and runs its operation.
 #pragma once
 
 #include <map>

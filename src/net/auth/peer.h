@@ -43,7 +43,7 @@ struct TokenGrant {
   bool AllowsAccess(const KeyAccess& access) const;
 };
 
-// What the servers have of a named token. None of it suffices to act as its holder.
+// What the servers have of a named token. It suffices to act as its holder only through S3.
 struct TokenKeys {
   Digest stored_key{};  // The hash of the holder's secret.
   // An Ed25519 key pair, of which the holder has only the public key.

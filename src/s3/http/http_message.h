@@ -1,5 +1,6 @@
-// Parses HTTP/1.1 requests, and formats the heads of responses. Hides Boost.Beast, which is slow to
-// compile.
+// Parses HTTP/1.1 requests, and formats the heads of responses.
+//
+// Hides Boost.Beast, which is slow to compile.
 #pragma once
 
 #include <memory>
