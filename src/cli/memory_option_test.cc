@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <set>
 
 namespace stripecache {
 namespace {
@@ -38,6 +39,23 @@ TEST_F(MemoryOptionTest, LimitOfVersion1AppliesAlsoIfOnlyTheOwnCgroupIsMounted) 
   WriteFile("sys/fs/cgroup/memory/docker/memory.limit_in_bytes", "300000000\n");
   WriteFile("sys/fs/cgroup/memory/docker/1/memory.limit_in_bytes", "9223372036854771712\n");
   EXPECT_EQ(ReadHostMemoryLimit(root).size_bytes, 300'000'000);
+}
+
+TEST_F(MemoryOptionTest, PageCacheIsAvailableButSharedMemoryIsNot) {
+  WriteFile("proc/meminfo", "MemTotal: 9000 kB\nMemFree: 1000 kB\nMemAvailable: 2000 kB\n");
+  WriteFile("proc/self/cgroup", "4:memory:/\n0::/\n");
+  WriteFile("sys/fs/cgroup/memory/memory.limit_in_bytes", "1000\n");
+  WriteFile("sys/fs/cgroup/memory/memory.usage_in_bytes", "900\n");
+  WriteFile("sys/fs/cgroup/memory/memory.stat",
+            "active_file 1\ntotal_active_file 20\ntotal_inactive_file 30\n");
+  WriteFile("sys/fs/cgroup/memory.max", "5000\n");
+  WriteFile("sys/fs/cgroup/memory.current", "4000\n");
+  WriteFile("sys/fs/cgroup/memory.stat",
+            "file 900\nshmem 600\ninactive_file 100\nactive_file 200\n");
+  std::set<uint64_t> sizes;
+  for (const HostMemoryLimit& limit : ListHostMemoryLimits(root))
+    sizes.insert(ReadAvailableBytes(limit));
+  EXPECT_THAT(sizes, testing::ElementsAre(150, 1300, 2000 * 1024));
 }
 
 TEST_F(MemoryOptionTest, OnlyASizeAboveTheLimitIsRefused) {

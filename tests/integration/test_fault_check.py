@@ -4,7 +4,6 @@ import re
 
 import pytest
 
-
 # The host cache takes values above 256 KiB.
 HOST_CACHE_OPTIONS = ["--host-cache", "--min-size=200KiB", "--max-size=600KiB"]
 

@@ -677,7 +677,8 @@ MUTATIONS = [
         "host-cache-before-certification",
         "src/client/read/read_operation.cc",
         "if (!quorum_->IsCertified() ||",
-        "if (!transfer_ && options_.skips_transfer && followed_record_) return FinishRead(ReadOutcome{*followed_record_}); if (!quorum_->IsCertified() ||",
+        "if (!transfer_ && options_.skips_transfer && followed_record_)"
+        " return FinishRead(ReadOutcome{*followed_record_}); if (!quorum_->IsCertified() ||",
     ),
     Mutation(
         "host-cache-name-without-record",
@@ -694,7 +695,8 @@ MUTATIONS = [
     Mutation(
         "host-cache-reuses-pinned-memory",
         "src/client/host_cache/entry_store.cc",
-        "return extent.count > 0 && memory_.RunExclusively(extent.first * layout_.unit_bytes, extent.count * layout_.unit_bytes, function);",
+        "return extent.count > 0 && memory_.RunExclusively(extent.first * layout_.unit_bytes,"
+        " extent.count * layout_.unit_bytes, function);",
         "function(); return true;",
     ),
     Mutation(
