@@ -64,10 +64,14 @@ value that read first took everything if it needed half of the blocks, which was
 **Wrong guess: a get that names a cached stripe needs no claim.** The same tester overwrote a cached key, and 64 processes then read 4 to 9 copies on loopback: each had let the holders attach
 the start of the new value to their records. Now only the first get of a key within a round trip does.
 
+On an emulated 10 Gbit/s link and 8 cores, three followers of a 64 MiB value finish after 62 ms. If the fetcher is paused halfway they take 77 ms, and if it is killed 73 ms, with
+1.06 values on the link (medians of 7; the worst are 71, 88 and 76 ms).
+
 **Followers poll** every 0.1 to 2 ms, at half of the estimated remaining time. They need a timer for the fetcher's claim anyway.
 
 **Wrong guess: a fixed claim of 10 ms.** When 64 processes copied a value to `bytes` on 8 cores, running fetchers lost their claims 34 times in four rounds, and the link carried 1.15 to 2.4 values. A
-fetcher that finds its claim taken now makes that version's claims four times longer, up to 160 ms. A killed one never does.
+fetcher that finds its claim taken now makes that version's claims four times longer, up to 160 ms. A killed one never does. That left 6 takeovers and 1.16 to 1.37 values. Those 64 copies
+still take 210 ms, which is the time that 8 cores need to clear and fill 4 GiB. Mapped results take 76 to 84 ms, or 124 ms in a round with a false takeover, against 58 ms alone.
 
 ## Admission
 
