@@ -28,13 +28,14 @@ class UploadCredit {
   }
   void RecordOverload() { chunk_bytes_ = 0; }
 
+  bool CoversChunk(const Stripe& stripe) const { return stripe.GetChunkSize() <= chunk_bytes_; }
   bool CoversStripe(TimePoint now, const Stripe& stripe, uint64_t window_bytes,
                     bool is_version_final) const {
     const uint64_t size_bytes = stripe.GetChunkSize();
     if (size_bytes <= kMaxUnclaimedChunkBytes) return true;
     if (chunk_bytes_ == 0 || now >= expiry_time_ || (penalty_count_ > 0 && !is_version_final))
       return false;
-    return size_bytes <= chunk_bytes_ ||
+    return CoversChunk(stripe) ||
            window_bytes <= size_bytes * stripe.GetChunkCount() / kWasteDivisor;
   }
 

@@ -6,6 +6,7 @@
 
 #include "client/recompute_cost.h"
 #include "placement/configuration.h"
+#include "protocol/background_notice.h"
 #include "protocol/record_checksum.h"
 
 namespace stripecache {
@@ -89,9 +90,10 @@ Status MakeWriteError(const Status& cause, bool has_sent_commit) {
   return MakeError(StatusCode::kRefused, "the write was refused: {}", cause.GetMessage());
 }
 
-void SendSavedNotices(const ClientContext& context, const SavedNotice& notice) {
+void SendSavedNotices(const ClientContext& context, const SavedNotice& notice, bool is_background) {
   for (const Member& member : GetVoters(*context.state.view.GetConfiguration(notice.group))) {
-    SendNotice(context.environment, member.address, notice);
+    is_background ? SendBackgroundNotice(context.environment, member.address, notice)
+                  : SendNotice(context.environment, member.address, notice);
   }
 }
 
@@ -422,8 +424,11 @@ void WriteOperation::CommitRecord() {
       [this](const auto& replies) {
         if (!replies.IsOk()) return Abort(replies.GetStatus());
         // A new key needs no notices, which are a quarter of the messages of a set.
-        if (std::ranges::any_of(*replies, &CommitReply::has_other_version))
-          SendSavedNotices(GetContext(), {group_, write_.key, record_.version});
+        // Members with a credit for the chunk can keep the previous one a little longer.
+        if (std::ranges::any_of(*replies, &CommitReply::has_other_version)) {
+          SendSavedNotices(GetContext(), {group_, write_.key, record_.version},
+                           write_.value && state_.upload_credit.CoversChunk(record_.stripe));
+        }
         Finish(record_.version);
       },
       [](const ResponseBase& response) {

@@ -36,8 +36,9 @@ Status ValidateWrite(const Write& write);
 // Returns the error of a write that `cause` has ended.
 Status MakeWriteError(const Status& cause, bool has_sent_commit);
 
-// Lets every member free the chunks of the key's older versions.
-void SendSavedNotices(const ClientContext& context, const SavedNotice& notice);
+// Lets every member free the chunks of the key's older versions. See SendBackgroundNotice.
+void SendSavedNotices(const ClientContext& context, const SavedNotice& notice,
+                      bool is_background = false);
 
 // Succeeds with the saved version. Fails with kRefused before any commit is sent, and with
 // kOutcomeUnknown afterwards; or with kInvalidArgument or kUnauthenticated, which have no effect.
