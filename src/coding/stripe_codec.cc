@@ -2,14 +2,25 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 namespace stripecache {
 namespace {
 
 // Padding is shorter than 64 bytes for each data chunk.
 constexpr std::array<std::byte, size_t{64} * kMaxChunkCount> kPadding{};
-// The copies of all data chunks together stay in the core's cache.
-constexpr uint64_t kCopiedBytesPerChunk = 4 * kKiB;
+constexpr uint64_t kCacheLineBytes = 64;
+// The copies of all data chunks together stay in the core's cache. At a distance of 4 KiB, they
+// would compete for the same cache sets.
+constexpr uint64_t kCopiedBytesPerChunk = 4 * kKiB - kCacheLineBytes;
+
+// The processor's own prefetcher starts again for each piece. See journal/cost-of-a-set.md.
+void PrefetchPiece(const Segments& chunk, uint64_t offset) {
+  const ByteSpan bytes = GetContiguousBytes(chunk, offset);
+  for (size_t index = 0; index < std::min(bytes.size(), kCopiedBytesPerChunk);
+       index += kCacheLineBytes)
+    __builtin_prefetch(&bytes[index], /*rw=*/0, /*locality=*/2);
+}
 
 }  // namespace
 
@@ -50,8 +61,11 @@ void StripeEncoder::EncodeRow(uint64_t block_index) {
     const uint64_t size = std::min(kCopiedBytesPerChunk, end - offset);
     std::byte* copy_end = copies.data();
     for (int index = 0; index < data_chunk_count_; ++index) {
+      index + 1 < data_chunk_count_ ? PrefetchPiece(chunks_[index + 1].bytes, offset)
+                                    : PrefetchPiece(chunks_[0].bytes, offset + size);
       for (const ByteSpan segment : SliceSegments(chunks_[index].bytes, offset, size)) {
-        copy_end = std::ranges::copy(segment, copy_end).out;
+        std::memcpy(copy_end, segment.data(), segment.size());
+        copy_end += segment.size();
       }
       checksums[index] = ExtendChecksum(checksums[index], {copy_end - size, size});
     }
