@@ -37,6 +37,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 
 - [Chunk allocator](allocator.md)
 - [Eviction](eviction.md)
+- [Write bursts](write-bursts.md)
 - [Memory for the heap of a full node](heap-reserve.md)
 - [Bounded callbacks](bounded-callbacks.md)
 - [Spreading hot objects](hot-objects.md)
@@ -65,6 +66,8 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [One schedule for a host](host-schedule.md)
 - [One copy of each value for a host](host-cache.md)
 - [Set pipeline](set-pipeline.md)
+- [A set in two round trips](two-round-trips.md)
+- [The cost of a set](cost-of-a-set.md)
 - [Slow and distant links](slow-and-distant-links.md)
 - [Transport](transport.md)
 - [TLS](tls.md)

@@ -627,9 +627,9 @@ MUTATIONS = [
     ),
     Mutation(
         "upload-without-claim",
-        "src/client/write/upload_credit.h",
-        "if (size_bytes <= kMaxUnclaimedChunkBytes) return true;",
-        "if (size_bytes > 0) return true;",
+        "src/client/write/write_operation.cc",
+        "is_last_resort, claims_memory}",
+        "is_last_resort, false}",
     ),
     Mutation(
         "credit-ignores-other-writers",

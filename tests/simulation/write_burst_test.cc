@@ -144,15 +144,15 @@ TEST_F(WriteBurstTest, SteadyWritesDisplaceNoLargeValueInUse) {
 TEST_F(WriteBurstTest, QuotaKeepsAStageAndTheValuesInUse) {
   group_count = 96;
   StartCluster(0);
-  // Eviction has no model for a namespace of a tenth of the memory.
+  // Eviction has no model for a namespace of a fortieth of the memory.
   CallController(ChangeNamespaceRequest{ChangeNamespaceRequest::Change::kCreate, "team/",
-                                        24 * kMemoryBytes / 13, 0});
+                                        24 * kMemoryBytes / 52, 0});
   GetNetwork().RunFor(5s);
-  const Burst used{"team/used/", 2 * kChunkBytes, 0.015};
+  const Burst used{"team/used/", kChunkBytes / 2, 0.004};
   WriteSerially(used);
   UseValues(used);
-  WriteSerially({"team/old/", kChunkBytes / 8, 0.1});
-  const Burst stage{"team/stage/", kChunkBytes, 0.04};
+  WriteSerially({"team/old/", kChunkBytes / 32, 0.025});
+  const Burst stage{"team/stage/", kChunkBytes / 4, 0.01};
   RunBurst(stage);
   GetNetwork().RunFor(10s);
   EXPECT_EQ(CountMisses(stage), 0);

@@ -37,6 +37,9 @@ class AccessTracker {
   bool IsInUse(const EntryHeader& header) const;
   bool IsProtected(const EntryHeader& header) const { return policy_.IsProtected(header.history); }
   bool IsInBurst() const { return policy_.IsInBurst(); }
+  bool IsPartOfBurst(const EntryHeader& header) const {
+    return policy_.IsPartOfBurst(header.history);
+  }
   double EstimateRecomputeCost(const Entry& entry) const;
   // Returns the recompute time that the value saves per byte and per unit of time in memory.
   double ComputeRetentionValue(const Entry& entry, Ranking ranking = Ranking::kDefault) const;

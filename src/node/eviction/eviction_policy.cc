@@ -167,6 +167,7 @@ void EvictionPolicy::UpdateModel(std::span<const Sample> samples) {
   DemoteAgesWithoutHits(has_hits);
   UpdateUnreadSurplus(samples);
   bursts_.EndInterval(ConvertToTick(elapsed), weight);
+  if (!burst_ranking_) burst_start_tick_ = ConvertToTick(clock_ - elapsed) - kProtectedTickCount;
   burst_ranking_.reset();
   if (const std::optional<uint8_t> read_count = bursts_.FindBurst(); read_count && !samples.empty())
     burst_ranking_ = ComputeBurstRanking(*read_count, samples);

@@ -61,6 +61,9 @@ class EvictionPolicy {
   // Whether a value is new and unread, and therefore outranks all others.
   bool IsProtected(AccessHistory history) const;
   bool IsInBurst() const { return burst_ranking_.has_value(); }
+  bool IsPartOfBurst(AccessHistory history) const {
+    return IsInBurst() && !history.is_read && GetAge(history) <= GetAge({burst_start_tick_});
+  }
   // Whether most of the memory holds values that nobody has requested, and most such stay unread.
   bool HasUnreadSurplus() const { return has_unread_surplus_; }
   // Returns the recompute cost per turnover and byte that the object's hits save, if it is kept for
@@ -131,6 +134,7 @@ class EvictionPolicy {
   std::array<AgeBins, kClassCount> classes_{};
   WriteBurstDetector bursts_;
   std::optional<BurstRanking> burst_ranking_;
+  uint32_t burst_start_tick_ = 0;
   bool has_unread_surplus_ = false;
   // Most workloads leave most classes empty, whose rates then need only one computation.
   std::bitset<kClassCount> observed_classes_;

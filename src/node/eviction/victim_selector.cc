@@ -94,11 +94,6 @@ VictimSelection VictimSelector::SelectVictims(uint64_t size_bytes, EvictionCause
 
 std::vector<EvictionCandidate> VictimSelector::SelectRemoteCandidates(
     const std::vector<std::string>& keys, double max_retention_value, EvictionCause cause) const {
-  // The sender may not be in the burst yet, and a notice may have a single key.
-  if (accesses_.IsInBurst()) {
-    max_retention_value =
-        std::min(max_retention_value, are_values_from_burst_ ? GetUsualValueLimit() : 0);
-  }
   std::vector<EvictionCandidate> remote_candidates;
   remote_candidates.reserve(keys.size());
   for (const std::string& key : keys) {
@@ -106,8 +101,12 @@ std::vector<EvictionCandidate> VictimSelector::SelectRemoteCandidates(
   }
   EvaluateCandidates(remote_candidates, cause);
   arbiter_.RankNamespacesFirst(remote_candidates);
-  std::erase_if(remote_candidates, [&](const EvictionCandidate& remote_candidate) {
-    return remote_candidate.retention_value >= max_retention_value;
+  // The sender may not be in the burst yet, and a notice may have a single key.
+  const double max_burst_value = are_values_from_burst_ ? GetUsualValueLimit() : 0;
+  std::erase_if(remote_candidates, [&](const EvictionCandidate& candidate) {
+    return candidate.retention_value >= max_retention_value ||
+           (candidate.retention_value >= max_burst_value &&
+            accesses_.IsPartOfBurst(store_.FindEntry(candidate.group, candidate.key)->header));
   });
   RankCandidates(remote_candidates, std::max<size_t>(keys.size() / kRemoteCandidatesPerVictim, 1));
   arbiter_.ReplaceExpensiveVictims(remote_candidates, cause);
