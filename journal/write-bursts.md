@@ -48,10 +48,10 @@ Each cell is the percentage of misses in `experiments/eviction_policies`.
 | unread values, while they take a quarter of the memory and wait for over a turnover | 18.61 | 36.49 | 37.73 |
 | in a burst: new values get under a quarter of their usual first reads | 18.03 | 36.41 | 15.94 |
 | the same; no first read at all for values that follow a miss; ten times the evidence that a class is finished | 17.90 | 35.82 | 15.94 |
-| **the same; the smallest eighth of the memory is exempt, instead of a sixteenth** | 17.90 | 35.60 | 15.92 |
+| **the same; the smallest eighth of the memory is exempt, instead of a sixteenth** | 17.90 | 35.60 | 15.91 |
 
 The permanent rules fail because small objects are the policy's only exploration: once they go as early as large ones, no hit is seen at a higher age.
-Of the 18 earlier traces, 13 are unchanged, four gain up to 0.47 points, and one loses 0.02.
+Of the 18 earlier traces, 13 are unchanged, four gain up to 0.47 points, and one loses 0.01.
 
 In the new traces, three stages write 20%, 40% and 60% of the capacity, and each is then read once.
 

@@ -200,7 +200,9 @@ double EvictionPolicy::GetSavingRate(ObjectUsage usage, std::optional<double> re
   const size_t scaled_bin = GetAgeBinIndex(std::lround(age / cost_ratio));
   if (burst_ranking_ && usage.size_bytes >= burst_ranking_->min_size_bytes) {
     const uint32_t idle_tick_count = ConvertToTick(clock_) - usage.last_use_tick;
-    const double idle_rate = kIdleSavingRate / std::pow(idle_tick_count / cost_ratio + 1, 2);
+    // A stage's last reads of its input coincide with the first writes of its output.
+    const double idle_rate = kIdleSavingRate / (usage.history.is_read ? 2 : 1) /
+                             std::pow(idle_tick_count / cost_ratio + 1, 2);
     if (burst_ranking_->shared_classes[class_index]) {
       return cost * (idle_rate + burst_ranking_->shared_rates[GetAgeBinIndex(idle_tick_count)]);
     }

@@ -101,8 +101,9 @@ std::vector<EvictionCandidate> VictimSelector::SelectRemoteCandidates(
   }
   EvaluateCandidates(remote_candidates, cause);
   arbiter_.RankNamespacesFirst(remote_candidates);
-  // The sender may not be in the burst yet, and a notice may have a single key.
-  const double max_burst_value = are_values_from_burst_ ? GetUsualValueLimit() : 0;
+  // The sender may not be in the burst yet, and a notice may have a single key. So a value of
+  // the burst must rank below a quarter of this node's own victims.
+  const double max_burst_value = are_values_from_burst_ ? GetUsualValueLimit() / 2 : 0;
   std::erase_if(remote_candidates, [&](const EvictionCandidate& candidate) {
     return candidate.retention_value >= max_retention_value ||
            (candidate.retention_value >= max_burst_value &&
