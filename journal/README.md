@@ -64,6 +64,8 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Straggler policy](straggler-policy.md)
 - [Transfer scheduling](transfer-scheduling.md)
 - [One schedule for a host](host-schedule.md)
+- [Stalls, slow senders and long paths](stalls-and-long-paths.md)
+- [The messages of a get](get-messages.md)
 - [One copy of each value for a host](host-cache.md)
 - [Set pipeline](set-pipeline.md)
 - [A set in two round trips](two-round-trips.md)

@@ -43,5 +43,6 @@ One memcached get at a time, 239 gets at 10 Gbit/s on a busy machine:
 | CPU | 1.1 s/GB for the client and the servers together |
 
 The switch routes instead of bridging. A bridged packet should stay charged to its sender's socket,
-which would stop the sender before the buffer overflows. The two were not compared. The buffer's depth,
-the accuracy of delay and loss, and the highest rate of the forwarding process were not measured.
+which would stop the sender before the buffer overflows. The two were not compared. The buffer's depth
+and the accuracy of delay and loss were not measured. [The forwarding process](stalls-and-long-paths.md#the-emulation)
+needs several threads for 10 Gbit/s.
