@@ -62,7 +62,8 @@ The first version applied both allowances on any path, and added each stall to t
 
 The chosen rule gives up the 4% that a moderately busy host could gain. In those later runs of about 500 gets, the overall p99 was 1,956 and
 288 ms, against 1,311 and 174 ms. The new build also had other changes, to threads and sets. With gets alone, both saturated the link equally (0.931 and 0.933),
-and with sets the new one used 0.899 against 0.926. The cause of that difference has not been found.
+and with sets the new one used 0.899 against 0.926. The allowances had also enlarged the uplink's queue, in which the requests of gets wait. With the uplink's window limited
+to 1.1 MiB while gets run, two runs used 0.924 and 0.933, against 0.913 and 0.898 without the limit and 0.922 and 0.904 for the old build. Uploads now get no allowance while gets run.
 
 ## Long paths
 
@@ -95,8 +96,8 @@ share was 0.30 to 0.36 (single runs on a loaded machine).
 A loss also holds back the bytes behind it for a round trip, and their release measured as up to 1.7 times the link's rate. On a long path,
 a round's rate is therefore averaged with the previous one.
 
-**The target of 85% is missed.** The chosen rule allows a quarter of the path for each process, which keeps most of the gain and a third of the delay of
-the largest allowance. What stands in the way is loss in a buffer of 1.6 ms, as the rows with 60 MB show. memcached passes 85% by ignoring that loss, and its
+**The target of 85% is missed.** The chosen rule allows a quarter of the path for each process, with steps of an eighth. One run of it on a loaded machine
+used 0.67 of the link, with 234 drops, a p50 of 73 ms and a p99 up to 4 MiB of 102 ms. What stands in the way is loss in a buffer of 1.6 ms, as the rows with 60 MB show. memcached passes 85% by ignoring that loss, and its
 gets then take over a second. A pace for each node, learned from its replies, might keep the senders' backlog small, and was not built.
 
 With 64 processes, each connection is in slow start for most of its use, and a chunk takes about eight round trips. They reached 0.24 to 0.26 without drops. Sets reached 0.63 with either buffer.

@@ -108,10 +108,11 @@ LinkShare::Competition LinkScheduler::ReadCompetition(uint64_t priority) const {
 uint64_t LinkScheduler::GetWindowSize() const {
   const uint64_t size_bytes = window_.GetSize();
   if (opposite_ == nullptr || opposite_->IsLinkIdle()) return size_bytes;
-  // The downlink's queue has to outlast the wait of its next request in this one.
+  // The downlink's queue has to outlast the wait of its next request in this one, which
+  // therefore gets no allowance.
   const uint64_t path_bytes =
       std::min(size_bytes, window_.GetTransferSize(window_.GetRoundTripTime()));
-  return path_bytes + (size_bytes - path_bytes) / 2;
+  return path_bytes + std::min(size_bytes - path_bytes, window_.GetMaxQueueSize()) / 2;
 }
 
 // A new get is usually shorter than the transfers in progress, so it may exceed the window a
