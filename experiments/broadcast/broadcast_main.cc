@@ -32,7 +32,7 @@ void RunExperiment(const Arguments& arguments) {
   SimulatedNetwork& network = broadcast.GetCluster().GetNetwork();
   network.RunFor(1s);
   for (int i = 0; i < get_count("paused"); ++i) broadcast.ListOtherNodes()[i]->process->Pause();
-  const Handle timer = network.AddProcess().StartTimer(15ms, [&] {
+  const Handle timer = network.AddProcess().StartTimer(get_count("pause_ms") * 1ms, [&] {
     for (int i = 0; i < get_count("paused_holders"); ++i) broadcast.GetHolder(i).process->Pause();
   });
   const uint64_t hedge_count = network.GetCounter("get.hedge");
@@ -67,6 +67,7 @@ int main(int argument_count, char** words) {
                                       {"start_ms", 2},
                                       {"paused", 0},
                                       {"paused_holders", 0},
+                                      {"pause_ms", 15},
                                       {"divisor", 1},
                                       {"burst_reads", defaults.burst_read_count},
                                       {"copies", defaults.max_copy_count}};

@@ -63,6 +63,14 @@ TEST_F(BroadcastTest, DoesNotWaitForTheFillsOfAPausedHolder) {
   EXPECT_LT(result.latencies.back(), HotReplicaOptions().fill_timeout / 2);
 }
 
+TEST_F(BroadcastTest, SpreadsTheParityChunkThatReplacesAPausedHolder) {
+  broadcast.GetHolder(0).process->Pause();
+  const BroadcastResult result = broadcast.RunGets(kHostCount, 2ms);
+  EXPECT_EQ(result.correct_count, kHostCount);
+  const uint64_t chunk_bytes = 2 * kMiB / 10;
+  EXPECT_LT(result.node_sent_bytes[0], chunk_bytes * kHostCount * 2 / 3);
+}
+
 TEST_F(BroadcastTest, ReturnsOneCurrentVersionDespiteOverwritesAndCorruptSlices) {
   network.SetMessageFilter([&](const SentMessage& message) {
     MessageFault fault;

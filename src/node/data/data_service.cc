@@ -116,11 +116,10 @@ Payload DataService::SelectChunk(const ReadRequest& request, ReadReply& reply) {
   const Stripe& stripe = reply.record->stripe;
   const auto chunk = std::find_if(reply.held_chunks.begin(), reply.held_chunks.end(),
                                   [&](ChunkId id) { return id.stripe_id == stripe.id; });
-  if (chunk == reply.held_chunks.end() ||
-      !request.selection.value_or(ChunkSelection()).IsChunkSelected(stripe, chunk->index)) {
-    return {};
-  }
+  if (chunk == reply.held_chunks.end()) return {};
   replica_router_.RedirectRead(request, chunk->index, reply);
+  if (!request.selection.value_or(ChunkSelection()).IsChunkSelected(stripe, chunk->index))
+    return {};
   if (reply.replica || (request.GetAccess() == ReadAccess::kRanges && request.reader_id == 0))
     return {};
   // A replica fills a slice only once this reader reaches it, so an overwrite must keep the chunk.

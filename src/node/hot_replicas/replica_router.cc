@@ -53,10 +53,18 @@ ReplicaRouter::ReplicaRouter(NodeContext& context, const ReplicaCache& cache)
 
 void ReplicaRouter::RedirectRead(const ReadRequest& request, int index, ReadReply& reply) {
   const Stripe& stripe = reply.record->stripe;
+  const bool is_selected =
+      request.selection.value_or(ChunkSelection()).IsChunkSelected(stripe, index);
+  // In a burst, a parity holder names replicas too, in case all readers need its chunk in place of
+  // a paused holder's. They fill only if they are read.
+  if (!is_selected &&
+      (request.GetAccess() != ReadAccess::kWholeValue || stripe.GetChunkSize() <= kBlockBytes))
+    return;
   const TimePoint now = context_.environment.GetTime();
   const uint64_t key_hash = ComputeKeyHash(request.key);
   const ChunkLoad chunk_load =
-      read_rates_.RecordRead(now, key_hash, context_.groups.GetNodes().size());
+      is_selected ? read_rates_.RecordRead(now, key_hash, context_.groups.GetNodes().size())
+                  : ChunkLoad();
   const uint64_t read_bytes =
       request.GetAccess() == ReadAccess::kWholeValue
           ? stripe.GetChunkSize() * context_.groups.GetParameters().scale_divisor
@@ -83,7 +91,7 @@ void ReplicaRouter::RedirectRead(const ReadRequest& request, int index, ReadRepl
       AssignSources(route, ComputeRouteShares(route, stripe, open_count, bytes_per_second));
   if (sources.empty()) return;
   context_.environment.CountEvent("hot.redirect");
-  read_rates_.RecordRedirect(key_hash);
+  if (is_selected) read_rates_.RecordRedirect(key_hash);
   if (sources.size() == 1) {
     reply.replica = sources[0];
   } else {
