@@ -66,7 +66,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [One schedule for a host](host-schedule.md)
 - [Stalls, slow senders and long paths](stalls-and-long-paths.md)
 - [The messages of a get](get-messages.md)
-- [One copy of each value for a host](host-cache.md)
+- [One copy of each value for a host](host-cache.md), and [its measurements](host-cache-measurements.md)
 - [Set pipeline](set-pipeline.md)
 - [A set in two round trips](two-round-trips.md)
 - [The cost of a set](cost-of-a-set.md)

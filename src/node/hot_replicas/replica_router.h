@@ -27,8 +27,8 @@ class ReplicaRouter {
   // Registers the handler of GetReplicaStateRequest, which describes `cache`.
   ReplicaRouter(NodeContext& context, const ReplicaCache& cache);
 
-  // Call for each admitted `request` that selects the node's chunk `index` of reply.record->stripe,
-  // or reads ranges. Sets reply.replica or reply.replica_slices, unless this node should serve it.
+  // Call for each admitted `request` that may need the node's chunk `index` of the record in
+  // `reply`. Sets reply.replica or reply.replica_slices, unless this node should serve it.
   void RedirectRead(const ReadRequest& request, int index, ReadReply& reply);
   // Call for the bytes that this node sends to a reader from its own chunk of `key`.
   void RecordSentBytes(std::string_view key, uint64_t size_bytes);
