@@ -60,9 +60,35 @@ With two paused replicas among 200 nodes, the last three rows take 99, 92 and 12
 Pausing holders in mid-broadcast found two more defects. A request to the holder cancelled the late one to its replica, and the reverse, so a get alternated
 between two silent nodes until the fill timed out after 1 s. And a new process has not measured its link, so T was 0 for exactly the readers that start a job.
 
+## A paused holder
+
+A paused holder stops its replicas' fills, so every reader needs a parity chunk. The first request had not selected that chunk, so its holder named no replica and served all
+readers alone: 328 ms. Parity holders now count the reads too, and name replicas that fill only if they are read. Preferring slow nodes to silent ones, when
+fewer than k are neither, made no consistent difference and was removed.
+
+## Results
+
+The comparisons above were made while the client's window was still changing. With the final code, the last get finishes after:
+
+| nodes, hosts | limit | without burst detection | with it |
+| --- | --- | --- | --- |
+| 200, 100 | 54 | 509 | 75 |
+| the same, two replicas paused | | | 80 |
+| one holder paused at the start | | 517 | 75 |
+| one holder paused after 15 ms | | 563 | 110 |
+| three holders paused after 15 ms | | 545 | 248 |
+| 200, 100, a value of 4 MiB | 3.4 | 39 | 6.3 |
+| 32, 100 | 207 | 514 | 285 |
+| 200, 1,000 | 277 | 3,922 | 403 |
+| 1,000, 1,000 | 54 | | 127 |
+
+On emulated links it takes [a third of the time](../docs/benchmarks.md#broadcast), and 1.75 times that of the link. Ordinary traffic did not change. In three alternating runs of the `scaled` profile
+with 2 GB, 1% of the nodes paused and a kill, on an idle machine, p50 was 1.54 ms before and 1.52 after, and p99 2.75 (2.65 to 3.18) and 2.88 (2.79 to 2.92).
+The 15,138 gets of a run made 1 to 6 requests to replicas. These runs preceded the change for parity holders.
+
 ## What remains
 
-A paused holder stops its replicas' fills, and the parity holder that replaces it is not redirected, because the readers already have their records. With 40 hosts on 56 nodes, the
-broadcast takes 60 ms without a fault, 170 to 210 with one holder paused after 15 ms, and 215 to 245 with three. Without replicas it takes 205 to 220 in all three cases. With three holders and three replicas paused, it takes 400 to 490.
-At 1/8 of the sizes and rates, the last get then takes up to 1.1 s, with or without replicas: after many late requests, the client's margin
-reaches an eighth of its timeout. Preferring slow nodes to silent ones in that state made no consistent difference, and was removed.
+- With 1,000 hosts on 200 nodes, 8,000 requests are still declared late, and their replacements make a holder the busiest node. With 1,000 nodes, the convoy remains.
+- On 32 nodes, four chunks have only one replica. Group members are never replicas.
+- The bucket drains at 10 Gbit/s whatever the link. Readers that arrive more slowly than that are spread only as heat, even if the holder's link is slower.
+  The scenario of the first paragraph is such a case on 8 cores, where 300 processes need 1.5 s to start their gets: the 13 holders still send 70%, and 38% with 40 gets each.

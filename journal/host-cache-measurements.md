@@ -18,8 +18,8 @@ figures from 8 reserved cores of a machine whose other 24 had a load of 80 to 14
 ## The missed p50
 
 The median get of `mixed` is 2.04 times faster than memcached's, and the target is 2.5, or 8.6 ms. Hits are at most a sixth of the gets, and a fan-out still waits for one
-transfer, so the median get crosses the link: at the 40th percentile of the sizes, 5.3 MiB take 4.6 ms. The other 5.8 ms are the queue behind other gets, the new `bytes` object and the comparison of each byte,
-which the latency includes. On the reserved cores, the median read-once get took 1.45 times its link time, a fan-out 1.95 times, and a popular key 0.77 times.
+transfer, so the median get crosses the link: at the 40th percentile of the sizes, 5.3 MiB take 4.6 ms. The other 5.8 ms include the queue behind other gets, the new `bytes` object and the comparison of each byte.
+We did not measure their shares. On the reserved cores, the median read-once get took 1.45 times its link time, a fan-out 1.95 times, and a popular key 0.77 times.
 A larger cache cannot change that; only a faster miss or more reuse can. The memcached client receives into reused buffers, and uses 0.85 s of CPU for each GB against our 1.48.
 
 The slowest gets were always the first large fan-out: eight processes each fault in a new `bytes` of 59 MiB, which took 200 to 360 ms on 8 cores, with or without retention.
@@ -34,7 +34,7 @@ The slowest gets were always the first large fan-out: eight processes each fault
 | repeated `get_object`; `get`, ms | 57.6; 58.8 | | 1.8; 6.9 |
 | `mixed` on 2 hosts, without the warm-up: bytes on the link | 1 | 0.82 | 0.75 |
 
-Shared transfers alone remove most of the tail. Retention adds 14% at p50 and 16% at p99 on the idle machine.
+Shared transfers alone remove most of the tail. On the idle machine, retention lowers p50 by a further 14%, and p99 by 16%.
 
 ## Rows that the reserved cores cannot decide
 
@@ -69,5 +69,12 @@ With `mixed-reread`, in which a key is read only twice, the link carried 0.69 of
 | 16 processes, 64 MiB, compressible | 1.22 | 0.50 | 1.6 |
 | 8 processes, 1,000 MiB | 1.35 | 1.00 | 1.01 |
 
-Near the threshold of 256 KiB a hit gains no time on an idle 10 Gbit/s link, because it still takes the quorum's round trip. A working set above the cache's limit was not measured;
-`host_cache_load.py repeated --popular-keys N` with `STRIPECACHE_HOST_CACHE_SIZE` does that.
+Near the threshold of 256 KiB a hit gains no time on an idle 10 Gbit/s link, because it still takes the quorum's round trip.
+
+A working set above the limit does no harm. `host_cache_load.py repeated --popular-keys 64` reads 1 GB on one host, with 279 measured gets:
+
+| `STRIPECACHE_HOST_CACHE_SIZE` | p50, ms | p99, ms | bytes on the link | CPU, s for each GB |
+| --- | --- | --- | --- | --- |
+| 0 | 9.0 | 97 | 1.00 | 1.16 |
+| 256MB | 4.8 | 77 | 0.67 | 1.16 |
+| 4GB | 2.5 | 68 | 0.22 | 1.02 |
