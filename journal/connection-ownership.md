@@ -1,8 +1,9 @@
 # One owner for each connection
 
 **Result.** A stream has one owner for a whole read or write, and the loop has one for a whole iteration. No thread waits for another's callbacks,
-and TLS needs no lock. That alone changes no link row. Extra loops under load make one process 1.5 to 2 times as fast on loopback, and
+and TLS needs no lock. Extra loops under load make one process 1.5 to 2 times as fast on loopback, and
 2.4 to 3.5 times for small values. A [first attempt](#the-first-attempt-offloaded-transfers) with one fixed loop thread lost on links.
+Two [tail latencies rose](#the-adopted-version) between the commits around this change, for a cause that is not isolated.
 
 ## Problem
 
@@ -77,10 +78,30 @@ and up to 8 loops started from 70%.
 no longer read: one call less for each posted call. `SO_RCVLOWAT` applied only while I/O threads ran; it now follows the loop's rate, on nodes too. The writes of one iteration were already combined for each peer.
 io_uring would batch the entries into the kernel, which are 1 to 2% of the samples, and not the wakeups or the network stack. It was not built; [transport.md](transport.md) has its earlier numbers.
 
+### The adopted version
+
+The same method, on another machine. The later commit also has a [new window](transfer-scheduling.md) and sets in two round trips.
+
+| row | `93fc188` | `d79a6e8` | memcached |
+| --- | --- | --- | --- |
+| loopback gets of one process, GB/s | 10.3, 16.0, 18.8 | 31.0, 27.2, 32.3 | 17.9, 16.1, 18.2 |
+| loopback, 32 processes, 8 gets for each set, GB/s | 20.6, 19.5, 22.6 | 21.2, 22.1, 22.8 | 15.7, 15.6, 16.2 |
+| one 64 MiB set on loopback, ms | 10.6, 10.6, 10.5 | 11.2, 10.8, 10.7 | |
+| one 64 MiB get on 100 Gbit/s, ms | 7.7, 7.6, 8.0 | 9.0, 8.5, 7.6 | |
+| 100 Gbit/s, 16 calls, GB/s | | 10.5, 10.8, 10.8 | |
+| 80% of 10 Gbit/s, one process on each of 4 hosts: p50, ms | 11.6, 11.9, 11.0 | 11.7, 11.3, 11.5 | |
+| the same: p99, ms | 314, 323, 317 | **387, 390, 383** | |
+| the same: CPU s/GB | 2.63, 2.77, 2.59 | 2.76, 2.65, 2.60 | |
+| `scaled` under faults: p99, ms | 2.40, 2.65, 2.50 | **2.84, 2.85, 2.84** | |
+| the same: CPU s/GB | 52.7, 56.9, 53.5 | 57.9, 58.7, 54.1 | |
+
+The cause of the two higher p99s is not isolated. The first table, which has only this design, shows no clear loss on 10 Gbit/s, but its threads still spun, and the end of
+the spinning was measured only on 100 Gbit/s. The next comparison should be `395ce32` against `52c52d3`, which differ only in the threading and the system calls.
+
 ### A saturated machine
 
 When clients and nodes use every core, I/O threads only add wakeups. [An experiment](../experiments/preemption_backoff) compares a transfer's CPU time with its duration, and starts no thread
-while over 10% is missing. On 8 cores, in one run each, 8 processes moved 11.6 GB/s instead of 10.3, and a lone 64 MiB get took 4.4 ms instead of 4.7.
+while over 10% is missing. 32 processes then moved 22.5, 23.9 and 24.0 GB/s instead of 21.2, 22.1 and 22.8.
 It is not adopted. On a link, a client with a busy host needs its threads most, so the rule could apply only to a cluster on the same machine. There a slow page fault looks like preemption, and then
 delays the other calls, and tests on a loaded machine would no longer run the I/O threads.
 
@@ -90,6 +111,7 @@ The profiles are those of the 8 shared cores, so compare their figures only with
 
 | target | limit | evidence |
 | --- | --- | --- |
+| Loopback gets of one process: twice memcached's | The machine's cores. | One process has 1.7 to 1.8 times memcached's rate, which is what 32 processes reached on the first machine. |
 | CPU for each byte on a link: 1.1 times memcached's | The size of a request. A link's window of about 1 MiB needs four senders at once, so each 256 KiB cost a request, a node's wakeup and two of the client's. memcached has one request for 15 MB. | Requests of 512 KiB and 1 MiB lowered the link's use from 0.91 to 0.82 and 0.66, and saved only 10%. Even with one thread, which fails the p99, the ratio is 1.3 to 1.6. More than half of a node's samples are in `splice`, mostly in the emulated link's per-packet work. |
 | Loopback at saturation: twice memcached's throughput | Memory traffic. The client's receive copy, its second copy, the checksum and the benchmark's comparison are a third of all samples. | memcached needs 0.48 CPU s/GB, so the target allows 0.24. Those four alone take about 0.2 of our 0.6, before any node's work. |
 | One 64 MiB get within 1.15 times the 5.4 ms of 100 Gbit/s | The emulated link, which carries 11.1 GB/s at best, or 6.0 ms for the value. A round trip and the benchmark's check add about 0.5 ms. | The get takes about 8 ms. Fixed windows of 2 to 16 MiB and a switch buffer of 32 MB gave 9.2 to 10.7 ms. Runs without any drop still retransmitted 50 to 450 segments for each get, probably because veth reorders packets across cores. |
