@@ -98,8 +98,14 @@ and returned. Only an entry that was created or verified during the get is exemp
 
 A program that maps the file with `O_NOATIME` and reads before it writes goes unnoticed for up to a minute. It could also write to `/proc/PID/mem`.
 
+## Checks
+
+Nine mutations in `check_mutations.py` remove a rule of the host cache, and a scripted test detects each. Of the seeds of `simulate run --host-cache`, 1 to 200 and 5,001 to 5,600 pass.
+
 ## Costs elsewhere
 
+- A get of data that is read once makes no system call for the cache. Its table look-ups and bookkeeping are 1.5% of the client's CPU samples for 1 MiB values. On 8 cores of a busy machine, three alternating runs gave
+  1.06 times the latency of a client without the cache at 1 MiB, which misses the target of 1.03, and 1.00 at 16 MiB. Interleaved in one process, 1 MiB gave 1.035. The profile does not explain the difference.
 - Overwriting all of a mapped 64 MiB result takes 62 ms of copy-on-write faults, about the transfer that the hit saved. A fetcher that nobody waited for keeps its private buffer for that reason.
 - A hit hides that a stripe is unreadable. The answer is right, but a fault test would prove less, so `fault_check` and the tests that start their own cluster keep no values unless they ask to.
 - A gateway's `--memory` can nearly fill its cgroup, and its buffers grow faster than the cache can shrink. Its default limit is therefore what fits beside `--memory`.
