@@ -34,6 +34,12 @@ writers used 4,013 spares. With 1 s, and no map refresh for a set that merely qu
 The target of 1.25 is missed for 500 kB because each process is new. It fetches the map of 40 kB from 2.8 seeds, which adds 0.18. At 4 MB,
 most of the rest is 20,000 segments that TCP sends again while the receivers wait for a core.
 
+Further runs on 8 cores gave 1.26 for 500 kB, 1.17 for 4 MB, 1.11 and 1.16 for 6 MB, and 1.26 and 1.39 for 1.5 MB. There, about one upload of each set
+seems late and goes to a spare. Every partition hit, except one before the last change under [ranking](#ranking).
+
+A burst leaves the cache 8% to 17% below its previous contents, since the fullest node decides, and it evicts up to an eighth of its memory ahead. Before, that was
+about 7%. A shorter look-ahead was not tried.
+
 ## Ranking
 
 The policy divides a hit rate by the size. For values that have no hits, that rate is what remains of the prior, and falls only as 1/age. So
@@ -69,7 +75,8 @@ the same sequence of requests as the scans of the other traces. A longer protect
 
 A simulated cluster still lost 1 partition of 94. A node that had not yet detected the burst had sent two candidates to another, with its own much higher
 threshold. To the values of a burst, the receiver now also applies the threshold of its own recent victims. Applied to all candidates, that
-kept cold values, and repair evicted 19 of 720 values in use, where 14 are allowed.
+kept cold values, and repair evicted 19 of 720 values in use, where 14 are allowed. Finally, a value that was read counts half as much as an unread one of the same
+idle time, because a stage's last reads coincide with its first writes.
 
 A namespace can replace its whole quota within one tick of the node's clock, so no rate is learned for it. There, an unread value simply never ranks below an older one
 that was requested at most once. That gives up the preference for small values among those two kinds.
