@@ -68,3 +68,40 @@ These runs had 16 to 20 nodes and 4 to 8 hosts. Each is a single run, and the st
 
 `SO_RCVBUF` would enlarge the buffer, but it turns off the kernel's tuning and is capped by `net.core.rmem_max`, which is 208 KiB on Debian 12. Raising `SO_RCVLOWAT` and lowering it again has the same effect without either limit, so each outgoing connection
 now does that. By itself, it lowered the p50 of 20 new processes at 90 MB/s in 12 of 16 pairs of runs, by 22% in the median. It does not change the throughput of warm connections.
+
+## After the work on the window
+
+The commit is `c3354b09`: a window that covers slow senders, the larger receive buffer, one owner for each stream, and sets in two round trips. The host cache is off, since its gain depends on the reuse that a workload assumes.
+All 299 hosts gave load, on new machines. Plain TCP delivered 111 GB/s: 379 MB/s to the median host, 249 at the tenth percentile and 115 to the slowest. The first two columns use the client of the table above against the same nodes. Each column is
+one run of 21 to 24 s, in this order. Four nodes were killed in all, and three were quarantined as slow.
+
+| | earlier client, 21 GB/s | the same, faults | 21 GB/s | 21 GB/s, faults | 41 GB/s | 42 GB/s, faults | TLS, 42 GB/s | the same, faults |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| gets; not started within 10 s | 32,830; 0 | 34,144; 0 | 33,055; 0 | 34,540; 0 | 65,665; 10 | 69,219; 222 | 59,808; 62 | 68,838; 562 |
+| misses, wrong answers | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| p50; its limit, ms | 118; 25 | 103; 25 | 82; 24 | 100; 25 | 248; 25 | 287; 25 | 417; 25 | 562; 25 |
+| p90; its limit, ms | 437; 128 | 401; 131 | 319; 130 | 372; 130 | 1,346; 146 | 1,796; 148 | 2,948; 149 | 5,333; 150 |
+| **p99; its limit, ms** | **1,318; 309** | **1,282; 312** | **703; 314** | **847; 321** | **7,016; 502** | **10,819; 525** | **11,742; 508** | **20,856; 554** |
+| p99.9; maximum, s | 3.5; 9.6 | 4.1; 10.9 | 1.4; 2.6 | 1.6; 4.5 | 15; infinite | infinite | infinite | infinite |
+| p99 of the worst second, s | 1.5 | 1.8 | 0.9 | 1.1 | 8.9 | 13.8 | 19.8 | infinite |
+| p99 of the median host; of the 90% host; of the last, s | 0.8; 1.5; 8.8 | 0.7; 1.4; 7.7 | 0.6; 0.9; 2.4 | 0.7; 1.0; 3.3 | 2.3; 7.3; infinite | 2.8; 9.1; infinite | 5.9; 17; infinite | 6.7; 19; infinite |
+| a typical get: record, link, reply, payload, check, ms | 4, 2, 11, 99, 1 | 4, 1, 16, 80, 1 | 4, 1, 14, 62, 1 | 4, 1, 22, 71, 1 | 6, 12, 76, 150, 2 | 6, 16, 97, 162, 2 | 10, 30, 149, 212, 3 | 9, 52, 208, 249, 3 |
+| the slowest 1% of hits: `start_delay`, link, reply, payload, s | 0, 0.7, 0.4, 1.1 | 0, 0.8, 0.5, 1.0 | 0, 0.1, 0.1, 0.7 | 0, 0.1, 0.1, 0.9 | 3.7, 3.2, 1.0, 2.1 | 6.5, 3.4, 1.0, 1.8 | 1.7, 9.7, 1.9, 2.4 | 4.0, 10.4, 1.7, 2.0 |
+| cores of the first 90% of hosts: computing, system calls, kernel and tunnel, stolen, idle, % | 2, 4, 20, 8, 65 | 2, 3, 20, 6, 68 | 2, 3, 18, 6, 70 | 2, 3, 18, 6, 70 | 6, 7, 35, 11, 41 | 6, 7, 35, 11, 40 | 15, 8, 36, 12, 29 | 15, 8, 36, 12, 29 |
+| cores of the last 10% of hosts | 3, 6, 21, 30, 41 | 3, 5, 20, 27, 45 | 3, 4, 20, 17, 56 | 3, 4, 19, 22, 53 | 8, 10, 33, 33, 16 | 9, 10, 34, 30, 18 | 17, 11, 32, 27, 14 | 17, 10, 32, 24, 16 |
+| cores of the nodes | 1, 3, 23, 15, 58 | 2, 3, 25, 12, 58 | 1, 3, 23, 14, 59 | 2, 4, 25, 14, 56 | 2, 6, 34, 14, 44 | 3, 6, 35, 13, 44 | 9, 6, 32, 13, 39 | 9, 6, 33, 12, 40 |
+
+Filling the cache is the one phase that ends. Each host wrote 4 GB, or 5.3 with parity: half had finished after 40 s, 90% after 44 s, and the last after 68 s. No set failed. The probe's 111 GB/s, which was measured in the other direction, would allow 14 s.
+
+**At half of the user's load, the p99 fell from 4.3 to 2.2 times the limit,** and with faults from 4.1 to 2.6. The wait for the link has left the tail. The p50 is still 3.4 to 4 times its limit.
+The user's full load is now carried, but with a p99 of 14 to 21 times the limit, and 23 to 38 with TLS.
+
+### What stands in the way
+
+- **The slowest hosts are overloaded.** The load is 140 MB/s plus 23 of uploads, and plain TCP gave the slowest host 115. The last tenth have only 14 to 18% of their cores idle, while the kernel, the tunnel and stolen time take 56 to 66%. Their backlog is the p99:
+  `start_delay` and `link`. Only fewer bytes help there, as from the host cache. The limit is too low for them, because it leaves out the uploads and the product's own CPU time.
+- **A get waits for its slowest holder.** At half load the hosts are 70% idle and a typical get does not wait for the link, yet it spends 76 ms in `reply` and `payload` for what the link carries in about 22. A tenth of the nodes lose over 30% of their time, so most
+  gets from 8 to 10 holders have such a node, and only 10% of typical gets replace a request. The limit assumes 32 senders that share the work freely. The next design to try spreads a get over all k+m holders in proportion to their speed, and decodes the difference.
+  That this is the cause is an inference: the trace does not name nodes yet.
+- **Sets** fill the cache at a third of the probe's rate. They have no trace.
+- **TLS** takes 9 points of the hosts' cores and 7 of the nodes'. On hosts that are nearly saturated, that doubles the latency.
