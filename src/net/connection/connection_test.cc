@@ -1,6 +1,8 @@
 // Messages, payloads, cancellation, backpressure and malformed input on real sockets.
 #include <sys/socket.h>
 
+#include <cstring>
+
 #include "net/auth/handshake.h"
 #include "net/connection/send_queue.h"
 #include "net/connection/socket.h"
@@ -135,7 +137,7 @@ TEST_F(ConnectionTest, RevokedPayloadIsNotRead) {
   const auto call = StartCall("", {.segments = {AsBytes(source)}, .guard = &guard});
   PollUntil([&] { return request_count > 0; });
   guard.RevokeAccess();
-  std::ranges::fill(source, 'y');
+  std::memset(source.data(), 'y', source.size());
   ASSERT_THAT(WaitForCall(*call), IsOk());
   EXPECT_EQ(call->sink->GetBytes().find('y'), std::string::npos);
 }
