@@ -95,7 +95,8 @@ The same method, on another machine. The later commit also has a [new window](tr
 | `scaled` under faults: p99, ms | 2.40, 2.65, 2.50 | **2.84, 2.85, 2.84** | |
 | the same: CPU s/GB | 52.7, 56.9, 53.5 | 57.9, 58.7, 54.1 | |
 
-The cause of the two higher p99s is not isolated. The first table, which has only this design, shows no clear loss on 10 Gbit/s, but its threads still spun, and the end of
+The cause of the two higher p99s is not isolated. At that commit, uploads had a larger window that cost the downlink 2%, and a later one removed it while gets run. That fits the
+1.4% fewer bytes and the faster sets of the 10 Gbit/s row. The first table, which has only this design, shows no clear loss on 10 Gbit/s, but its threads still spun, and the end of
 the spinning was measured only on 100 Gbit/s. The next comparison should be `395ce32` against `52c52d3`, which differ only in the threading and the system calls.
 
 ### A saturated machine
