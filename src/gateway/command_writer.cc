@@ -11,6 +11,12 @@ constexpr size_t kMinDeleteBatchSize = 256;
 // A batch must commit before the nodes fence its first version.
 constexpr size_t kMaxProbedKeyCount = 10000;
 
+Status MakeKeyCountError(size_t key_count) {
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} keys exceed the limit of {} for one DEL or UNLINK from another host",
+                   key_count, kMaxProbedKeyCount);
+}
+
 }  // namespace
 
 CommandWriter::CommandWriter(RedisSession& session, std::string success_reply)
@@ -18,6 +24,14 @@ CommandWriter::CommandWriter(RedisSession& session, std::string success_reply)
       stream_(session.reply.GetStream()),
       success_reply_(std::move(success_reply)),
       is_client_local_(gateway_.local_sockets.IsPeerEstablished(stream_.GetSocket())) {}
+
+Status CommandWriter::ValidateDeleteCount(RedisSession& session, size_t key_count) {
+  if (key_count <= kMaxProbedKeyCount ||
+      session.gateway.local_sockets.IsPeerEstablished(session.reply.GetStream().GetSocket())) {
+    return {};
+  }
+  return MakeKeyCountError(key_count);
+}
 
 Status CommandWriter::PrepareConnection() {
   if (!is_client_local_) stream_.WaitForSendWindow(kMaxProbeCount);
@@ -31,11 +45,7 @@ Status CommandWriter::SetValue(Write write) { return RunBatch({std::move(write)}
 Status CommandWriter::DeleteKeys(RedisArguments keys) {
   size_t batch_size = kMinDeleteBatchSize;
   if (!is_client_local_) {
-    if (keys.size() > kMaxProbedKeyCount) {
-      return MakeError(StatusCode::kInvalidArgument,
-                       "{} keys exceed the limit of {} for one DEL or UNLINK from another host",
-                       keys.size(), kMaxProbedKeyCount);
-    }
+    if (keys.size() > kMaxProbedKeyCount) return MakeKeyCountError(keys.size());
     batch_size = std::max(batch_size, (keys.size() + kMaxProbeCount - 1) / kMaxProbeCount);
   }
   for (size_t offset = 0; offset < keys.size(); offset += batch_size) {

@@ -19,6 +19,9 @@ class CommandWriter {
   // `success_reply` is the whole reply to the command, of at least 4 bytes. The caller writes it.
   CommandWriter(RedisSession& session, std::string success_reply);
 
+  // Refuses what DeleteKeys would, before the caller has looked up each key for the reply.
+  static Status ValidateDeleteCount(RedisSession& session, size_t key_count);
+
   // Call first. Waits until the client can receive a probe, if it needs one.
   Status PrepareConnection();
   Status SetValue(Write write);

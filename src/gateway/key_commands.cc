@@ -73,6 +73,7 @@ Status RunDelete(RedisSession& session, RedisArguments arguments) {
   std::vector<std::string_view> keys(arguments.begin(), arguments.end());
   std::ranges::sort(keys);
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+  RETURN_IF_ERROR(CommandWriter::ValidateDeleteCount(session, keys.size()));
   int64_t deleted_count = 0;
   for (const std::string_view key : keys) {
     ASSIGN_OR_RETURN(const auto info, FindObject(session, key));
