@@ -65,6 +65,18 @@ The chosen rule gives up the 4% that a moderately busy host could gain. In those
 and with sets the new one used 0.899 against 0.926. The allowances had also enlarged the uplink's queue, in which the requests of gets wait. With the uplink's window limited
 to 1.1 MiB while gets run, two runs used 0.924 and 0.933, against 0.913 and 0.898 without the limit and 0.922 and 0.904 for the old build. Uploads now get no allowance while gets run.
 
+With 1% of the nodes paused and one killed, three seeds of about 500 gets on one host gave these figures in ms, before and after all changes. The machine was loaded, and
+its steal time differed between the runs.
+
+| build | p50 | p99 | p99 up to 4 MiB |
+| --- | --- | --- | --- |
+| old | 25.8, 13.1, 21.7 | 3,338, 180, 1,405 | 33, 21, 38 |
+| new | 18.1, 12.2, 15.0 | 2,551, 304, 1,292 | 31, 21, 24 |
+
+The second seed is worse without faults too: its p99 was 169 to 184 ms in the old build, and 187 to 304 ms in the new one. It was 202 ms
+without the allowances and the lone requests, 208 ms without the floor for aging, and 190 and 240 ms without the receive threshold. These differences are within the
+variation between equal runs, so the cause is open, and needs an idle machine.
+
 ## Long paths
 
 ### The emulation
