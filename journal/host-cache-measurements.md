@@ -36,17 +36,19 @@ The slowest gets were always the first large fan-out: eight processes each fault
 
 Shared transfers alone remove most of the tail. On the idle machine, retention lowers p50 by a further 14%, and p99 by 16%.
 
-## Rows that the reserved cores cannot decide
+## The missed read-once row, and faults
 
-Each is a run of about 640 gets on 2 hosts. Runs differ by far more than the targets allow, in both directions.
+The three rounds on the idle machine, in order:
 
-| over the reference | first run | second run | target |
+| over the reference | 1 | 2 | 3 |
 | --- | --- | --- | --- |
-| read-once: p50, p99, CPU | 1.01, 1.17, 1.11 | 0.67, 0.60, 0.84 | 1.03 |
-| overwritten: p50, p99, CPU | 0.93, 0.87, 0.93 | 1.35, 1.28, 1.18 | 1.03 |
-| faults: p99 | 1.06 | 1.54 | 1.1 |
+| read-once: p50, p99, CPU | 1.14, 1.34, 1.49 | 1.05, 1.13, 1.09 | 1.02, 1.02, 1.00 |
+| faults: p99 | 1.02 | 1.67 | 1.09 |
 
-The counters are not noisy: in the first run, read-once and overwritten data caused no fill, so no byte was copied. No get failed or was wrong in any run.
+The read-once variant with the cache ran first in every round, and its excess vanished as the new virtual machine aged. That suggests the hypervisor's cost of memory that is touched for the first time,
+but no run in the other order has confirmed it. On the reserved cores, read-once and overwritten data caused no fill, so the cache copied no byte; two runs there gave CPU ratios of 1.11 and 0.84.
+The p99 of a run with faults depends on 13 gets, and one delayed fan-out has 8. We did not find which fault delayed them in round 2.
+
 With `mixed-reread`, in which a key is read only twice, the link carried 0.69 of the bytes, so admission does keep such values at their first read.
 
 ## Workloads that it was not tuned for
