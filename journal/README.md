@@ -116,4 +116,5 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Measurements of release 0.2.0](measurements-0.2.0.md)
 - [Separate machines before the host's schedule](multi-machine-0.2.0.md)
 - [Measurements of release 0.3.0](measurements-0.3.0.md)
+- [Measurements of release 0.4.0](measurements-0.4.0.md)
 - [Where the time goes on 200 machines](where-the-time-goes.md)
