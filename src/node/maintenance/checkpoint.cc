@@ -55,6 +55,7 @@ void FreeUnreferencedChunks(NodeContext& context, const DropRequest& request) {
   const GroupIndex group = request.header.group;
   std::vector<KeyVersion> superseding;
   std::vector<KeyedChunk> abandoned;
+  Version highest_version;
   const PageScan scan = MakeScan(context, group, request.floor);
   scan.VisitRange(request.range, [&](const EntryView& entry) {
     // After the install phase, a value up to the floor is the merged record, and a key without a
@@ -62,6 +63,8 @@ void FreeUnreferencedChunks(NodeContext& context, const DropRequest& request) {
     const bool is_merged_value = entry.kind == RecordKind::kValue && entry.version <= request.floor;
     if (!is_merged_value && entry.kind != RecordKind::kNoRecord) return;
     for (const ChunkView& chunk : entry.chunks) {
+      if (chunk.version.generation == request.floor.generation)
+        highest_version = std::max(highest_version, chunk.version);
       if (chunk.version > request.floor) continue;
       if (is_merged_value && chunk.id.stripe_id == entry.stripe.id) continue;
       if (is_merged_value && chunk.version < entry.version) {
@@ -71,6 +74,9 @@ void FreeUnreferencedChunks(NodeContext& context, const DropRequest& request) {
       }
     }
   });
+  // A node that left the group and returned has lost the clock that an upload raised. If no other
+  // member saw that write's reservation, no fence would reach the chunk before the next write.
+  context.store.RaiseVersions(group, {.clock = highest_version});
   for (const auto& [key, version] : superseding) {
     context.chunks.FreeSupersededChunks(group, key, version);
   }

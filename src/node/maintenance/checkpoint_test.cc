@@ -42,6 +42,19 @@ TEST_F(CheckpointTest, DropsTombstonesAndUnreferencedChunksAndKeepsValues) {
   EXPECT_EQ(CountMembersWith("evicted", RecordKind::kNoRecord), kMemberCount);
 }
 
+TEST_F(CheckpointTest, DropsUnreservedChunkOfANodeThatHasLostItsClock) {
+  StartNodes();
+  TestObject abandoned = ReserveObject("abandoned");
+  abandoned.record.version.counter += 5;
+  ASSERT_TRUE(UploadChunk(abandoned, 0, 1).IsOk());
+  GetStore(1).DiscardRecords(0);
+  GetStore(1).RaiseVersions(0, GetStore(2).GetVersions(0));
+  ASSERT_TRUE(HoldsChunk(1, abandoned, 0));
+
+  network.RunFor(120s);
+  EXPECT_FALSE(HoldsChunk(1, abandoned, 0));
+}
+
 TEST_F(CheckpointTest, MergesPagesOfRecordsThatSingleMembersHave) {
   options.maintenance.page_key_count = 2;
   StartNodes();

@@ -172,7 +172,7 @@ void GroupCoordinator::HandleProbeReplies() {
                                                            : StartSurvey();
   }
 
-  // A higher version is reserved after this probe, so its writer uploads only to members.
+  // A higher version is reserved after this probe, so its writer commits only members' chunks.
   if (!state_->source_version_bound) state_->source_version_bound = clock;
   const bool fences_sources = state_->peers.size() > state_->member_count &&
                               !state_->are_sources_fenced &&
