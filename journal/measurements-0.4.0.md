@@ -39,7 +39,22 @@ A network run has 3,336 gets, too few for a precise p99, and every run replays t
 | 16 | `7235b9c`, TLS | 13.29, 13.90 | 1,768, 2,316 | 12.9, 13.3 | 25.7, 28.6 | 4.33, 4.49 | 19, 38 |
 | 16 | memcached | 35.95, 35.24 | 746, 733 | 80.3, 72.9 | 26.9, 25.3 | 1.50, 1.45 | 6,592, 6,751 |
 
-With TLS, the p99 is about four times that without it, and above memcached's plain-text p99. Its cause was not measured. The emulated hosts, nodes and links share the 32 cores.
+With TLS, the p99 is about four times that without it, and above memcached's plain-text p99. The emulated hosts, nodes and links share the 32 cores.
+
+### Why TLS raises the p99
+
+These are medians of three runs at `10e0676` on another idle VM, with 16 processes on each host and 1 GB of objects. No get failed, missed or was wrong. A run has 230 to 2,845 gets.
+
+| | plain text | TLS |
+| --- | --- | --- |
+| one host, 16 gets in a closed loop: useful share of the link | 0.94 | 0.90 |
+| four hosts: the same | 0.91 | **0.80** |
+| one host at 80%: get p50; p99 | 11.6; 417 | 12.8; 1,093 |
+| four hosts at 80%: get p50; p99 | 11.9; 513 | 16.0; 3,629 |
+| their 30 slowest gets: mean time in `link`; `reply`; `payload` | 902; 23; 55 | 4,644; 62; 52 |
+
+With TLS, four hosts cannot use more than the offered load, so the largest gets wait for the link in a growing queue. The payload takes no longer, but the wait for a reply's start does. The probable cause is the window, which
+is limited to 1 MiB beyond the round trip of an empty reply, and so does not cover the time to encrypt and decrypt a request. That is untested. Part of it is also the shared machine, since one host alone loses less.
 
 ## `scaled` with paused nodes and one kill
 
