@@ -1,6 +1,7 @@
 #include "admin/admin_client.h"
 
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
 
 #include <list>
 #include <optional>
@@ -23,6 +24,8 @@ class FakeDaemon {
     address_ = *loop_->Listen(*ResolveAddress("127.0.0.1:0"),
                               std::bind_front(&Dispatcher::HandleRequest, &dispatcher_));
     register_handlers(*loop_, dispatcher_, address_);
+    // The thread sanitizer cannot see the guard under which libspdlog creates its first logger.
+    spdlog::default_logger();
     thread_ = std::thread([this] { loop_->RunUntil([this] { return is_stopping_; }); });
   }
 
