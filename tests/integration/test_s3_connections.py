@@ -8,7 +8,7 @@ import signal
 import pytest
 
 from gateway_harness import Gateway
-from harness import wait_until
+from harness import fetch_http, wait_until
 from s3_harness import MIB, create_s3_client, expect_s3_error, read_object, send_request
 
 DELETED_KEYS = b"<Delete><Object><Key>b</Key></Object><Object><Key>a</Key></Object></Delete>"
@@ -38,13 +38,19 @@ def receive_response(connection):
     ids=["put", "delete", "batch"],
 )
 def test_abandoned_write_does_not_override_its_successor(
-    s3_gateway, shared_cluster, open_socket, request_bytes
+    start_gateway, reserve_address, shared_cluster, open_socket, request_bytes
 ):
-    thread_directory = f"/proc/{s3_gateway.process.pid}/task"
+    metrics_address = reserve_address()
+    s3_gateway = start_gateway("--metrics-listen", metrics_address, command="s3-gateway")
+
+    def has_connection_count(count):
+        metrics = fetch_http(metrics_address, "/metrics")[1]
+        return f"stripecache_gateway_connections {count}\n" in metrics
+
     with open_socket(s3_gateway) as connection:
         connection.sendall(encode_request("HEAD /abandoned"))
         assert receive_response(connection).status == 200
-        thread_id = max(os.listdir(thread_directory), key=int)
+        assert has_connection_count(1)
         s3_gateway.pause_process()
         connection.sendall(
             request_bytes + b"PUT /abandoned/large HTTP/1.1\r\nContent-Length: 999999999\r\n\r\n"
@@ -56,7 +62,7 @@ def test_abandoned_write_does_not_override_its_successor(
                 connection.send(bytes(MIB))
     shared_cluster.set_value("abandoned/a", b"newer")
     s3_gateway.process.send_signal(signal.SIGCONT)
-    wait_until(lambda: thread_id not in os.listdir(thread_directory), "the connection has ended")
+    wait_until(lambda: has_connection_count(0), "the connection has ended")
     assert shared_cluster.get_value("abandoned/a") == b"newer"
 
 
