@@ -1,5 +1,6 @@
 """An fsspec file system in which the path stripecache://KEY is the value of KEY."""
 
+import atexit
 import errno
 import functools
 import os
@@ -16,6 +17,7 @@ from stripecache._calls.arguments import Seconds, make_set_options
 from stripecache._calls.tls_options import resolve_tls_options
 from stripecache._client import Client
 from stripecache._errors import Error
+from stripecache._filesystem.adapters.arrow_threads import wait_for_arrow_threads
 from stripecache._filesystem.adapters.callers import (
     find_calling_frame,
     get_method_owner,
@@ -70,6 +72,8 @@ GENERIC_OPTIONS = {
 GENERIC_OPEN_OPTIONS = {"block_size", "cache_type", "cache_options", "default_cache", "size"}
 # A longer range is first limited to the file's size, because the read allocates its whole length.
 MAX_UNCHECKED_RANGE_SIZE = 8 * 1024 * 1024
+
+atexit.register(wait_for_arrow_threads)
 
 
 class FileSystemClient(Client):

@@ -1,6 +1,8 @@
 """The fsspec file system, with the libraries that use it."""
 
 import pickle
+import subprocess
+import sys
 import tracemalloc
 from random import Random
 from unittest.mock import Mock
@@ -247,3 +249,20 @@ def test_operations_on_a_tree_do_not_list_each_directory(filesystem, monkeypatch
     assert listings.call_count == 5
     # Without concurrent changes, a listing needs no repetition, unless it is very slow.
     assert get_counters()["list.listing"] - initial_count <= 2 * listings.call_count
+
+
+def test_processes_exit_cleanly_right_after_a_pyarrow_scan(filesystem):
+    pytest.importorskip("pyarrow.dataset")
+    FRAME.to_parquet("stripecache://exit/data.parquet")
+    # With few cores, a main thread often reaches its exit before PyArrow's threads have finished.
+    source = """
+import os, sys, pyarrow.dataset
+from stripecache.filesystem import StripecacheFileSystem
+os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-3:])
+for _ in range(24):
+    if os.fork() == 0:
+        pyarrow.dataset.dataset("exit", filesystem=StripecacheFileSystem(timeout=60)).to_table()
+        sys.exit()
+assert {os.wait()[1] for _ in range(24)} == {0}
+"""
+    subprocess.run([sys.executable, "-c", source], check=True)
