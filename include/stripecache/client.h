@@ -14,9 +14,9 @@
 #include <vector>
 
 #include "stripecache/call.h"
+#include "stripecache/call_trace.h"
 #include "stripecache/compression.h"
 #include "stripecache/listing.h"
-#include "stripecache/phase_trace.h"
 #include "stripecache/status.h"
 #include "stripecache/tls_options.h"
 #include "stripecache/value_range.h"
@@ -45,6 +45,12 @@ struct ClientOptions {
   // TLS options and connection limit. Load generators clear it to act as many processes.
   bool shares_connections = true;
   TlsOptions tls;
+  // Limit on the duration of a call. A read then fails with kUnavailable, and a write with kRefused
+  // or kOutcomeUnknown. Must be positive.
+  std::optional<std::chrono::nanoseconds> deadline;
+  // Receives the trace of each get, range read and stat, whatever its outcome. Runs as a Callback
+  // does, before the call ends, but possibly on several threads at once.
+  std::function<void(const CallTrace&)> on_read_trace;
 };
 
 struct SetOptions {

@@ -192,6 +192,10 @@ void Command::AddClientOptions(ClientOptions* options) {
   AddTlsOptions(&options->tls);
 }
 
+void Command::AddDeadlineOption(ClientOptions* options) {
+  AddOption("--deadline", &options->deadline, "Limit on the duration of a call; none by default");
+}
+
 void Command::AddTlsOptions(TlsOptions* options) {
   AddParsedOption(*app_, "--tls", &options->mode,
                   "preferred (off loopback, if the peer has it), required or off", ParseTlsMode)

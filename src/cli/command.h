@@ -77,6 +77,8 @@ class Command {
 
   // Adds --address, --token-file, --timeout and the TLS options, with their environment variables.
   void AddClientOptions(ClientOptions* options);
+  // Adds --deadline, for a command that uses a Client.
+  void AddDeadlineOption(ClientOptions* options);
   // Adds --tls, --tls-ca-file and --tls-server-name, with their environment variables.
   void AddTlsOptions(TlsOptions* options);
 

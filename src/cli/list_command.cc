@@ -89,6 +89,7 @@ void AddListCommand(Command& program) {
   command.AddFlag("--long", &arguments->is_long, "Also print the creation time and the size");
   command.AddFlag("--json", &arguments->is_json, "Print a JSON array");
   command.AddClientOptions(&arguments->client_options);
+  command.AddDeadlineOption(&arguments->client_options);
   command.SetAction([arguments] { return ListObjects(*arguments); });
 }
 

@@ -7,6 +7,7 @@
 #include "cli/subcommands.h"
 #include "cli/value_io.h"
 #include "client/runtime/buffer_pool.h"
+#include "common/standard_error.h"
 #include "common/text.h"
 #include "common/units.h"
 
@@ -25,6 +26,7 @@ struct ObjectArguments {
   uint64_t offset = 0;
   uint64_t length = kMaxValueBytes;
   bool is_json = false;
+  bool is_traced = false;
 };
 
 using ObjectAction = std::function<Status(const Client&, const ObjectArguments&)>;
@@ -32,10 +34,16 @@ using ObjectAction = std::function<Status(const Client&, const ObjectArguments&)
 void SetObjectAction(Command& command, const std::shared_ptr<ObjectArguments>& arguments,
                      ObjectAction action) {
   command.AddClientOptions(&arguments->client_options);
+  command.AddDeadlineOption(&arguments->client_options);
   command.SetAction([arguments, action = std::move(action)]() -> Status {
     RETURN_IF_ERROR(RequireAddress(arguments->client_options));
+    const auto trace = std::make_shared<std::optional<CallTrace>>();
+    if (arguments->is_traced)
+      arguments->client_options.on_read_trace = [trace](const CallTrace& ended) { *trace = ended; };
     ASSIGN_OR_RETURN(const Client client, Client::Create(arguments->client_options));
-    return action(client, *arguments);
+    Status status = action(client, *arguments);
+    if (*trace) WriteStandardError(FormatCallTrace(**trace), std::nullopt);
+    return status;
   });
 }
 
@@ -158,6 +166,8 @@ void AddGetCommand(Command& program) {
       .SetValueName("FILE");
   command.AddSizeOption("--offset", &arguments->offset, "The first byte to read");
   command.AddSizeOption("--length", &arguments->length, "The most bytes to read");
+  command.AddFlag("--trace", &arguments->is_traced,
+                  "Print the time by request, node and phase to standard error");
   SetObjectAction(command, arguments, GetObject);
 }
 

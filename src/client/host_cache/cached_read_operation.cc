@@ -216,6 +216,8 @@ void CachedReadOperation::HandleOutcome(Result<ReadOutcome> outcome) {
   if (!value_) return BypassCache();
   outcome_ = *std::move(outcome);
   outcome_time_ = progress_time_ = context_.environment.GetTime();
+  if (context_.trace_recorder != nullptr)
+    context_.trace_recorder->EnterPhase(ReadPhase::kHostCache);
   AdvanceState();
 }
 

@@ -10,6 +10,8 @@ namespace {
 // Renews the grant until it is lost or until Abort, and then releases it.
 class HoldLeaseOperation final : public CompositeOperation<Status> {
  public:
+  static constexpr bool kIgnoresDeadline = true;
+
   HoldLeaseOperation(ClientContext context, LeaseGrant grant,
                      const std::atomic<bool>* is_result_unstorable)
       : CompositeOperation(context),

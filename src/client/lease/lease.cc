@@ -19,6 +19,9 @@ constexpr Duration kMaxPollInterval = 500ms;
 // followed by another read.
 class ReadOrAcquireOperation final : public CompositeOperation<LeaseOutcome> {
  public:
+  // Each read has the deadline. `wait_timeout` limits the wait for a computation.
+  static constexpr bool kIgnoresDeadline = true;
+
   ReadOrAcquireOperation(ClientContext context, Client client, std::string key, AsyncRead read,
                          Duration wait_timeout)
       : CompositeOperation(context),

@@ -29,7 +29,9 @@ ObjectInfo DescribeObject(const Record& record) {
 }
 
 GetOperation::GetOperation(ClientContext context, std::string key, ReadOptions options)
-    : CompositeOperation(context), key_(std::move(key)), options_(std::move(options)) {}
+    : CompositeOperation(context), key_(std::move(key)), options_(std::move(options)) {
+  if (context.trace_recorder != nullptr) context.trace_recorder->SetKey(key_);
+}
 
 GetOperation::GetOperation(ClientContext context, std::string key, PrivateBuffer buffer)
     : GetOperation(context, std::move(key), ReadOptions()) {

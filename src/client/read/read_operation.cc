@@ -49,7 +49,7 @@ uint64_t ReadOperation::GetTransferredBytes() const {
 void ReadOperation::StartRequests() {
   LinkScheduler& scheduler = state_.scheduler;
   start_time_ = environment_.GetTime();
-  tracer_ = PhaseTracer(start_time_);
+  tracer_ = PhaseTracer(start_time_, GetContext().trace_recorder);
   arrival_position_ = scheduler.GetDeliveredBytes();
   group_ = GetGroupIndex(key_, parameters_.group_count);
   quorum_.emplace(
@@ -101,8 +101,9 @@ PayloadReceiver ReadOperation::HandleAnswer(const RecordQuorum::Answer& answer) 
   transfer_->AddHolder(*index, answer.member);
   if (is_same_stripe) transfer_->AddReplicas(*index, answer.member, reply);
   if (!is_same_stripe || !reply.block_checksums) return {};
-  return transfer_->AcceptPrefix(*index, answer.member, answer.call, answer.request_time,
-                                 *std::move(reply.block_checksums), answer.payload_size);
+  return transfer_->AcceptPrefix(*index, answer.member, answer.call, answer.trace,
+                                 answer.request_time, *std::move(reply.block_checksums),
+                                 answer.payload_size);
 }
 
 void ReadOperation::FollowRecord(const Record& record) {

@@ -103,7 +103,7 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
   ReadOptions options_;
   GroupIndex group_ = 0;
   TimePoint start_time_;
-  PhaseTracer tracer_{TimePoint()};
+  PhaseTracer tracer_;
   uint64_t arrival_position_ = 0;
   uint64_t prefix_bytes_ = 0;
   // For the prefixes whose replies have not started.

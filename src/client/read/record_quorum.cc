@@ -92,6 +92,7 @@ void RecordQuorum::AskPeer(Peer& peer, Peer::State state, ReadRequest request) {
   peer.state = state;
   peer.request_configuration = peers_.GetConfiguration();
   request.key = key_;
+  peer.trace = TracedRequest(owner_.GetContext(), RequestTrace::Kind::kRecord, peer.member);
   peers_.SendRequest(peer, request, [this](Peer& sender, auto& response) {
     return HandleResponse(sender, response);
   });
@@ -125,6 +126,7 @@ void RecordQuorum::MarkLatePeers() {
     if (peer.state != Peer::State::kPending) continue;
     environment_.CountEvent("get.late_reply");
     peer.state = Peer::State::kLate;
+    peer.trace.RecordReplacement();
     // In a get, a suspicion moves bytes, so it needs the proof that StripeTransfer obtains.
     if (first_request_.access == ReadAccess::kNone)
       state_.health.SuspectNode(peer.member.address, now);
@@ -134,7 +136,8 @@ void RecordQuorum::MarkLatePeers() {
 
 void RecordQuorum::SuspectUnansweredMembers() {
   for (; unanswered_positions_ != 0; unanswered_positions_ &= unanswered_positions_ - 1) {
-    const Peer& peer = peers_[std::countr_zero(unanswered_positions_)];
+    Peer& peer = peers_[std::countr_zero(unanswered_positions_)];
+    peer.trace.RecordReplacement();
     state_.health.RecordLateRequest(peer.member.address, peer.request_time, environment_.GetTime());
   }
 }
@@ -171,13 +174,15 @@ PayloadReceiver RecordQuorum::HandleResponse(Peer& peer, Response<ReadRequest>& 
     }
     peer.state = Peer::State::kAnswered;
     peer.configuration = std::move(configuration);
+    peer.trace.RecordReply(response.handshake_time);
     receiver = callbacks_.on_answer(
-        {peer.member, reply, response.payload_size, peer.request_time, peer.call});
+        {peer.member, reply, response.payload_size, peer.request_time, peer.call, peer.trace});
     peer.record = std::move(reply.record);
     peer.held_chunks = std::move(reply.held_chunks);
   } else {
     peer.state = Peer::State::kFailed;
   }
+  peer.trace.RecordEnd(response.status);
   callbacks_.on_change();
   return receiver;
 }

@@ -9,6 +9,7 @@
 
 #include "client/read/block_plan.h"
 #include "client/read/loss_detector.h"
+#include "client/read/trace_recorder.h"
 #include "client/runtime/quorum_call.h"
 #include "client/runtime/straggler_detector.h"
 
@@ -21,13 +22,14 @@ std::optional<int> FindChunkIndex(const std::vector<ChunkId>& chunks, const Stri
 // run once the owner is done.
 class RecordQuorum {
  public:
-  // A successful reply. Whoever takes its payload moves `call`.
+  // A successful reply. Whoever takes its payload moves `call` and `trace`.
   struct Answer {
     const Member member;
     ReadReply& reply;
     uint64_t payload_size = 0;
     TimePoint request_time;
     Handle& call;
+    TracedRequest& trace;
   };
 
   struct Callbacks {
@@ -86,6 +88,7 @@ class RecordQuorum {
     ConfigurationPointer configuration;
     std::optional<Record> record;
     std::vector<ChunkId> held_chunks;
+    TracedRequest trace;  // Of `call`.
 
     bool IsWaiting() const { return state == State::kPending || state == State::kLate; }
     bool HasVoteIn(const GroupConfiguration& other) const {

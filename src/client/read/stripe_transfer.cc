@@ -243,6 +243,10 @@ bool StripeTransfer::SendNextRequest(uint64_t max_bytes) {
     return HandleReply(request, response, std::move(response.reply.block_checksums));
   };
   environment_.CountEvent(source.replica ? "get.replica_read" : "get.block_request");
+  request->trace = TracedRequest(
+      context_, source.replica ? RequestTrace::Kind::kReplica : RequestTrace::Kind::kChunk,
+      source.holder, source.replica);
+  request->trace.SetRange(run->chunk_index, offset, request->size_bytes);
   if (source.replica) {
     request->call = StartCall(
         environment_, *source.replica,
@@ -277,7 +281,7 @@ StripeTransfer::RequestIterator StripeTransfer::AddRequest(size_t source_index, 
 }
 
 PayloadReceiver StripeTransfer::AcceptPrefix(int chunk_index, const Member& holder, Handle& call,
-                                             TimePoint request_time,
+                                             TracedRequest& trace, TimePoint request_time,
                                              std::vector<uint64_t> block_checksums,
                                              uint64_t payload_size) {
   const bool is_valid = block_checksums.size() == GetBlockCount(chunk_size_) && payload_size > 0 &&
@@ -291,6 +295,8 @@ PayloadReceiver StripeTransfer::AcceptPrefix(int chunk_index, const Member& hold
   sources_[source_index].block_checksums = std::move(block_checksums);
   const auto request = AddRequest(source_index, run, request_time);
   request->call = std::move(call);
+  request->trace = std::move(trace);
+  request->trace.SetRange(chunk_index, 0, payload_size);
   return ReceivePayload(request);
 }
 
@@ -298,6 +304,7 @@ PayloadReceiver StripeTransfer::HandleReply(RequestIterator request, ResponseBas
                                             std::vector<uint64_t> block_checksums) {
   ChunkSource& source = sources_[request->source_index];
   if (response.status.IsOk()) {
+    request->trace.RecordReply(response.handshake_time);
     scheduler_.RecordReply(request->request_time, environment_.GetTime());
     if (block_checksums.size() == GetBlockCount(chunk_size_)) {
       source.block_checksums = std::move(block_checksums);
@@ -339,6 +346,7 @@ void StripeTransfer::HandleProgress(RequestIterator request, std::optional<Statu
   const uint64_t new_bytes = sink.GetReceivedBytes() - request->received_bytes;
   request->received_bytes += new_bytes;
   received_bytes_ += new_bytes;
+  request->trace.RecordBytes(new_bytes);
   request->progress_time = environment_.GetTime();
   request->grant.SetSize(request->is_late ? 0 : request->size_bytes - request->received_bytes,
                          new_bytes);
@@ -372,6 +380,7 @@ void StripeTransfer::HandleProgress(RequestIterator request, std::optional<Statu
     FailRequest(request, *std::move(final_status));
   } else if (final_status) {
     if (!request->is_late) RecordCompletion(*request);
+    request->trace.RecordEnd(*final_status);
     RemoveRequest(request);
   }
   DecodeRows(first_row, end_row);
@@ -384,6 +393,7 @@ void StripeTransfer::FailRequest(RequestIterator request, Status status) {
   ChunkSource& source = sources_[request->source_index];
   source.has_failed = true;
   if (!source.replica) failing_chunks_ |= 1U << source.chunk_index;
+  request->trace.RecordEnd(status);
   ResponseBase failure{std::move(status)};
   owner_.RecordFailure(source.GetAddress(), failure);
   RemoveRequest(request);

@@ -57,10 +57,11 @@ class StripeTransfer final : public ScheduledTransfer {
   // Names the chunks whose probable holders were asked at `request_time`, and have yet to answer.
   // The transfer replaces them only once they are late.
   void SetExpectedChunks(ChunkMask chunks, TimePoint request_time);
-  // Takes over `call`, whose reply carries the start of a chunk, unless that is not needed.
+  // Takes over `call` and its `trace`. Its reply carries the start of a chunk. Does nothing if that
+  // is not needed.
   PayloadReceiver AcceptPrefix(int chunk_index, const Member& holder, Handle& call,
-                               TimePoint request_time, std::vector<uint64_t> block_checksums,
-                               uint64_t payload_size);
+                               TracedRequest& trace, TimePoint request_time,
+                               std::vector<uint64_t> block_checksums, uint64_t payload_size);
   // Takes the steps that the preceding calls allow.
   void ContinueTransfer();
 
@@ -89,6 +90,7 @@ class StripeTransfer final : public ScheduledTransfer {
     LinkScheduler::Grant grant;
     std::shared_ptr<ChunkSink> sink;
     Handle call;
+    TracedRequest trace;
   };
   using RequestIterator = std::list<Request>::iterator;
 

@@ -138,6 +138,7 @@ void StripeTransfer::MarkLate(Request& request) {
   environment_.CountEvent("get.stalled_transfer");
   options_.tracer.CountReplacedRequest();
   request.is_late = true;
+  request.trace.RecordReplacement();
   request.grant.SetSize(0);
   plan_.SetRequested(request.run, false);
   ChunkSource& source = sources_[request.source_index];

@@ -47,6 +47,10 @@ Result<std::shared_ptr<CallRunner>> CallRunner::Create(ClientOptions options) {
     return MakeError(StatusCode::kInvalidArgument, "timeout of {:g} s is not positive",
                      ToSeconds(options.timeout));
   }
+  if (options.deadline && *options.deadline <= 0s) {
+    return MakeError(StatusCode::kInvalidArgument, "deadline of {:g} s is not positive",
+                     ToSeconds(*options.deadline));
+  }
   ASSIGN_OR_RETURN(const NameResolver seeds, ResolveSeeds(options));
   if (Status failure = seeds.GetFailure(); failure.GetCode() == StatusCode::kInvalidArgument) {
     return failure;

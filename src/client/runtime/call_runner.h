@@ -10,6 +10,8 @@
 #include <string>
 #include <utility>
 
+#include "client/read/trace_recorder.h"
+#include "client/runtime/call_deadline.h"
 #include "client/runtime/call_waiter.h"
 #include "client/runtime/loop_pool.h"
 #include "stripecache/client.h"
@@ -111,13 +113,15 @@ struct CallRunner::OperationCall : std::enable_shared_from_this<OperationCall<Op
   using Outcome = typename OperationType::Outcome;
 
   void Start() {
-    operation = create_operation();
+    operation = create_operation(*context);
+    deadline_timer = StartDeadlineTimer(*context, *operation);
     operation->Start([self = this->shared_from_this()](Outcome outcome) {
       std::shared_ptr(self)->Finish(std::move(outcome));
     });
   }
 
   void Finish(Outcome outcome) {
+    deadline_timer = {};
     if (operation->IsClusterReplaced() && !buffer_guard.IsRevoked() &&
         outcome.GetCode() != StatusCode::kOutcomeUnknown) {
       return Start();
@@ -126,10 +130,20 @@ struct CallRunner::OperationCall : std::enable_shared_from_this<OperationCall<Op
     const bool is_answered = outcome.IsOk() || outcome.GetCode() == StatusCode::kMiss;
     if (is_on_main_loop || !is_answered) *is_cluster_verified = is_answered;
     operation = nullptr;
+    if (trace_recorder) trace_recorder->FinishTrace(GetStatusOf(outcome));
+    trace_recorder = nullptr;
     loops = nullptr;
     create_operation = nullptr;
     std::exchange(on_done, nullptr)(std::move(outcome));
     retention = nullptr;
+  }
+
+  static Status GetStatusOf(const Outcome& outcome) {
+    if constexpr (std::is_same_v<Outcome, Status>) {
+      return outcome;
+    } else {
+      return outcome.GetStatus();
+    }
   }
 
   void Cancel() {
@@ -142,9 +156,13 @@ struct CallRunner::OperationCall : std::enable_shared_from_this<OperationCall<Op
   std::shared_ptr<LoopPool> loops;
   bool is_on_main_loop = true;
   std::shared_ptr<std::atomic<bool>> is_cluster_verified;
-  std::function<std::unique_ptr<OperationType>()> create_operation;
+  std::optional<ClientContext> context;
+  // Keeps the state of `context` alive.
+  std::function<std::unique_ptr<OperationType>(const ClientContext&)> create_operation;
   Callback<Outcome> on_done;
+  std::unique_ptr<TraceRecorder> trace_recorder;
   std::unique_ptr<OperationType> operation;
+  Handle deadline_timer;
 };
 
 template <typename OperationType, typename... Arguments>
@@ -173,13 +191,19 @@ Call CallRunner::StartOperation(Status validation,
   call->is_cluster_verified = (*process)->is_cluster_verified;
   call->retention = runtime.RetainLoop();
   call->on_done = std::move(on_done);
-  call->create_operation = [&runtime, state = loop.state, timeout = options_.timeout,
-                            guard = &call->buffer_guard, batch_index = batch_index_,
-                            client_number = call->is_on_main_loop ? (*process)->client_number : 0,
-                            ... arguments = std::move(arguments)] {
-    return std::make_unique<OperationType>(
-        ClientContext{runtime.GetLoop(), *state, timeout, guard, batch_index, client_number},
-        arguments...);
+  if (options_.on_read_trace)
+    call->trace_recorder =
+        std::make_unique<TraceRecorder>(runtime.GetLoop(), options_.on_read_trace);
+  // An operation that spans a computation has `kIgnoresDeadline`.
+  constexpr bool kHasDeadline = !requires { OperationType::kIgnoresDeadline; };
+  call->context.emplace(ClientContext{
+      runtime.GetLoop(), *loop.state, options_.timeout, &call->buffer_guard, batch_index_,
+      call->is_on_main_loop ? (*process)->client_number : 0,
+      ComputeDeadline(runtime.GetLoop().GetTime(), kHasDeadline ? options_.deadline : std::nullopt),
+      call->trace_recorder.get()});
+  call->create_operation = [state = loop.state,
+                            ... arguments = std::move(arguments)](const ClientContext& context) {
+    return std::make_unique<OperationType>(context, arguments...);
   };
   runtime.GetLoop().Post([call] { call->Start(); });
   return Call([weak_call = std::weak_ptr(call), fork_count = (*process)->fork_count] {

@@ -27,6 +27,7 @@ namespace stripecache {
 
 class ClientRuntime;
 struct HostCache;
+class TraceRecorder;
 class VoterIndex;
 
 // Belongs to one Environment, and must not outlive it.
@@ -82,6 +83,8 @@ struct ClientContext {
   BufferGuard* buffer_guard = nullptr;  // Of the caller's buffers.
   uint32_t batch_index = 0;             // Of the key in GetMany or SetMany.
   uint64_t client_number = 0;  // From SeedVerifier::RegisterClient. 0 needs no verification.
+  TimePoint deadline = TimePoint::max();    // When the call is aborted.
+  TraceRecorder* trace_recorder = nullptr;  // Null unless the call is traced.
 
   // Estimates the bytes of the same call that precede a value of `size_bytes`. They count toward
   // its priority, so that a batch of small values does not delay a single larger one.

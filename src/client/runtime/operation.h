@@ -43,7 +43,9 @@ class OperationBase {
         timeout_(context.timeout),
         buffer_guard_(context.buffer_guard),
         batch_index_(context.batch_index),
-        client_number_(context.client_number) {}
+        client_number_(context.client_number),
+        deadline_(context.deadline),
+        trace_recorder_(context.trace_recorder) {}
   OperationBase(const OperationBase&) = delete;
   OperationBase& operator=(const OperationBase&) = delete;
   virtual ~OperationBase() = default;
@@ -55,7 +57,8 @@ class OperationBase {
   virtual void Abort(const Status& cause) = 0;
 
   ClientContext GetContext() const {
-    return {environment_, state_, timeout_, buffer_guard_, batch_index_, client_number_};
+    return {environment_, state_,         timeout_,  buffer_guard_,
+            batch_index_, client_number_, deadline_, trace_recorder_};
   }
   Duration GetTimeout() const { return timeout_; }
   // The first few moves to a newer epoch of the group count as progress.
@@ -94,6 +97,8 @@ class OperationBase {
   void AbortAtTimeout(bool is_known_outage);
 
   const uint64_t client_number_;
+  const TimePoint deadline_;
+  TraceRecorder* const trace_recorder_;
   bool has_progress_ = false;
   bool has_started_requests_ = false;
   bool is_cluster_replaced_ = false;

@@ -23,7 +23,13 @@ class DeletePrefixOperation final : public CompositeOperation<Result<uint64_t>> 
               {.prefix = prefix, .scope = ListScope::kEntries, .invalidates_leases = true}),
         loss_removal_(context, {.prefix = prefix, .removes_losses = true}) {}
 
-  void Abort(const Status& cause) override { Finish(cause); }
+  void Abort(const Status& cause) override {
+    const bool has_sent_commit =
+        value_deletes_ && (value_deletes_->HasSentCommit() || lost_key_deletes_->HasSentCommit());
+    Finish(has_sent_commit || is_removing_losses_
+               ? MakePartialDeleteError(cause, "some keys may remain")
+               : MakeWriteError(cause, /*has_sent_commit=*/false));
+  }
   bool IsClusterReplaced() const override {
     return list_.IsClusterReplaced() || loss_removal_.IsClusterReplaced();
   }
@@ -55,6 +61,7 @@ class DeletePrefixOperation final : public CompositeOperation<Result<uint64_t>> 
                                              "the values are deleted, but lost keys may remain"));
       }
       if (!count.IsOk()) return Finish(count.GetStatus());
+      is_removing_losses_ = true;
       loss_removal_.Start([this](const Result<Listing>& listing) {
         if (listing.IsOk()) return Finish(value_count_);
         Finish(MakePartialDeleteError(listing.GetStatus(),
@@ -68,6 +75,7 @@ class DeletePrefixOperation final : public CompositeOperation<Result<uint64_t>> 
   std::optional<BulkDeleteOperation> lost_key_deletes_;
   EntryListOperation loss_removal_;
   uint64_t value_count_ = 0;
+  bool is_removing_losses_ = false;
 };
 
 }  // namespace stripecache
