@@ -143,6 +143,7 @@ Result<ResolvedOptions> ResolveOptions(const ClusterDaemonOptions& options) {
 Status ValidateNodeOptions(const NodeOptions& options) {
   RETURN_IF_ERROR(ValidateName("--id", options.node_id));
   RETURN_IF_ERROR(ValidateName("--rack", options.rack));
+  RETURN_IF_ERROR(ValidateName("--zone", options.zone));
   if (options.memory_bytes >= kMinMemoryBytes) return {};
   return MakeError(StatusCode::kInvalidArgument, "--memory is {}, but must be at least {}",
                    FormatSize(options.memory_bytes), FormatSize(kMinMemoryBytes));
@@ -352,6 +353,8 @@ void AddNodeCommand(Command& program) {
   command.AddOption("--id", &node.node_id,
                     "Unique and stable across restarts; default the address");
   command.AddOption("--rack", &node.rack, "The failure domain; default the IP address");
+  command.AddOption("--zone", &node.zone,
+                    "The failure domain above the rack; with three or more, one may fail");
   LowerDefaultMemory(node.memory_bytes);
   command.AddSizeOption("--memory", &node.memory_bytes, "Limit on the memory of the whole process");
   command

@@ -15,10 +15,11 @@ constexpr size_t kMaxNameBytes = 255;
 Status ValidateNewNode(std::span<const RegisteredNode> nodes, const SelfReport& report) {
   const NodeInfo& info = report.node;
   if (info.node_id.empty() || info.node_id.size() > kMaxNameBytes ||
-      info.rack.size() > kMaxNameBytes || info.memory_bytes == 0) {
+      info.rack.size() > kMaxNameBytes || info.zone.size() > kMaxNameBytes ||
+      info.memory_bytes == 0) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "a node needs an id of 1 to {0} bytes, a rack of at most {0} bytes and a "
-                     "positive memory size",
+                     "a node needs an id of 1 to {0} bytes, a rack and a zone of at most {0} "
+                     "bytes, and a positive memory size",
                      kMaxNameBytes);
   }
   for (const RegisteredNode& node : nodes) {

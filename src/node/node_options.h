@@ -30,6 +30,7 @@ struct NodeOptions {
   std::string node_id;
   Address advertised_address;
   std::string rack;
+  std::string zone;  // Empty if the node has none.
   // Limit on the resident size of the process.
   uint64_t memory_bytes = kGiB;
   std::vector<Address> controllers;

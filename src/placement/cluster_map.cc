@@ -8,6 +8,10 @@
 namespace stripecache {
 namespace {
 
+constexpr uint8_t kHasZonesFlag = 0x80;
+// Separates a rack from its zone. A name has no control characters.
+constexpr char kZoneSeparator = '\x1f';
+
 // An unsigned LEB128 integer of at most four bytes.
 struct Varint {
   size_t value = 0;
@@ -56,7 +60,8 @@ void WriteConfigurations(const std::vector<GroupConfiguration>& configurations,
   TableBuilder<Epoch> epochs;
   ByteWriter body;
   const auto write_member_set = [&](const MemberSet& set) {
-    body.WriteFields(static_cast<uint8_t>(set.slots.size()), set.quorum_size);
+    body.WriteFields(static_cast<uint8_t>(set.slots.size()));
+    set.WriteQuorumAndZones(body);
     for (const Slot& slot : set.slots) {
       body.WriteFields(members.InternValue(slot.member), epochs.InternValue(slot.join_epoch));
     }
@@ -88,7 +93,10 @@ struct ConfigurationDecoder {
 
   bool ReadMemberSet(ByteReader& reader, MemberSet& set) const {
     uint8_t slot_count = 0;
-    if (!reader.ReadFields(slot_count, set.quorum_size) || slot_count > kMaxSlotCount) return false;
+    if (!reader.ReadFields(slot_count) || slot_count > kMaxSlotCount ||
+        !set.ReadQuorumAndZones(reader)) {
+      return false;
+    }
     set.slots.resize(slot_count);
     for (Slot& slot : set.slots) {
       if (!ReadTableEntry(reader, members, slot.member) ||
@@ -119,6 +127,43 @@ struct ConfigurationDecoder {
 };
 
 }  // namespace
+
+void MemberSet::WriteTo(ByteWriter& writer) const {
+  writer.WriteFields(slots);
+  WriteQuorumAndZones(writer);
+}
+
+bool MemberSet::ReadFrom(ByteReader& reader) {
+  return reader.ReadFields(slots) && ReadQuorumAndZones(reader);
+}
+
+void MemberSet::WriteQuorumAndZones(ByteWriter& writer) const {
+  if (!zones.IsEnabled()) return writer.WriteFields(quorum_size);
+  writer.WriteFields(static_cast<uint8_t>(quorum_size | kHasZonesFlag), zones);
+}
+
+bool MemberSet::ReadQuorumAndZones(ByteReader& reader) {
+  uint8_t byte = 0;
+  if (!reader.ReadFields(byte)) return false;
+  quorum_size = byte & ~kHasZonesFlag;
+  zones = {};
+  return (byte & kHasZonesFlag) == 0 || (reader.ReadFields(zones) && zones.IsEnabled());
+}
+
+void NodeInfo::WriteTo(ByteWriter& writer) const {
+  writer.WriteFields(node_id, member, zone.empty() ? rack : rack + kZoneSeparator + zone,
+                     memory_bytes, state);
+}
+
+bool NodeInfo::ReadFrom(ByteReader& reader) {
+  if (!reader.ReadFields(node_id, member, rack, memory_bytes, state)) return false;
+  zone.clear();
+  if (const size_t separator = rack.find(kZoneSeparator); separator != std::string::npos) {
+    zone = rack.substr(separator + 1);
+    rack.resize(separator);
+  }
+  return true;
+}
 
 std::string_view GetNodeStateName(NodeState state) {
   static constexpr auto kNames =

@@ -10,6 +10,7 @@
 #include "common/release.h"
 #include "common/serialization.h"
 #include "net/address.h"
+#include "placement/zone_layout.h"
 
 namespace stripecache {
 
@@ -54,8 +55,14 @@ struct Slot {
 struct MemberSet {
   std::vector<Slot> slots;  // N slots, at most kMaxSlotCount.
   uint8_t quorum_size = 0;  // Q.
+  ZoneLayout zones;
 
-  STRIPECACHE_FIELDS(slots, quorum_size)
+  void WriteTo(ByteWriter& writer) const;
+  bool ReadFrom(ByteReader& reader);
+  // One byte with Q. If `zones` is enabled, the byte has its highest bit set and `zones` follows,
+  // so release 0.3.1 rejects the member set instead of ignoring its zones.
+  void WriteQuorumAndZones(ByteWriter& writer) const;
+  bool ReadQuorumAndZones(ByteReader& reader);
   bool operator==(const MemberSet&) const = default;
 };
 
@@ -86,8 +93,11 @@ struct NodeInfo {
   std::string rack;
   uint64_t memory_bytes = 0;
   NodeState state = NodeState::kUp;
+  std::string zone;  // Empty if the node has none.
 
-  STRIPECACHE_FIELDS(node_id, member, rack, memory_bytes, state)
+  // A zone is encoded in the string of the rack, because release 0.3.1 accepts no further field.
+  void WriteTo(ByteWriter& writer) const;
+  bool ReadFrom(ByteReader& reader);
   bool operator==(const NodeInfo&) const = default;
 };
 

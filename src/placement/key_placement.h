@@ -15,13 +15,14 @@ using MemberList = absl::InlinedVector<Member, kMaxSlotCount + 2>;
 GroupIndex GetGroupIndex(std::string_view key, uint32_t group_count);
 
 // Returns the members in the order of the key's permutation. Chunk i belongs at position i, and
-// positions from k+m on are spares.
+// positions from k+m on are spares. With zones, the members beyond a zone's chunk_limit come last.
 MemberList GetPermutedMembers(std::string_view key, const MemberSet& members);
 
 // All that a member's positions in the permutations depend on.
 struct SlotNumber {
   uint8_t index = 0;
   uint8_t slot_count = 0;
+  ZoneLayout zones;
 
   bool operator==(const SlotNumber&) const = default;
 };

@@ -122,4 +122,15 @@ struct RaiseFeatureLevelRequest {
   }
 };
 
+// Makes a cluster that was formed without zones place its stripes by zone. Fails with kRefused if
+// the nodes' zones allow no such placement, or the feature level is below 4.
+struct EnableZonesRequest {
+  static constexpr uint16_t kType = 215;
+  static constexpr Role kRole = Role::kAdmin;
+  using Reply = EmptyReply;
+
+  STRIPECACHE_FIELDS()
+  static std::string DescribeAction() { return "`enable-zones`"; }
+};
+
 }  // namespace stripecache

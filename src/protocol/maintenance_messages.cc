@@ -27,6 +27,7 @@ void RedundancySummary::Add(const RedundancySummary& other) {
   lost_object_count += other.lost_object_count;
   lost_logical_bytes += other.lost_logical_bytes;
   lost_coded_bytes += other.lost_coded_bytes;
+  zone_dependent_object_count += other.zone_dependent_object_count;
 }
 
 Status RedundancySummary::ValidateChunkLoss() const {

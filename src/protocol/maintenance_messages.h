@@ -272,10 +272,12 @@ struct RedundancySummary {
   uint64_t lost_object_count = 0;
   uint64_t lost_logical_bytes = 0;
   uint64_t lost_coded_bytes = 0;
+  // In groups with zones: readable objects that the loss of one more zone would make unreadable.
+  uint64_t zone_dependent_object_count = 0;
 
   STRIPECACHE_FIELDS(degraded_object_count, min_redundancy, repair_backlog_bytes,
                      move_backlog_bytes, unsurveyed_group_count, kAppended, lost_object_count,
-                     lost_logical_bytes, lost_coded_bytes)
+                     lost_logical_bytes, lost_coded_bytes, kAppended, zone_dependent_object_count)
   void Add(const RedundancySummary& other);
   // Fails with kUnavailable unless every object is known to survive the loss of any one chunk.
   Status ValidateChunkLoss() const;

@@ -51,6 +51,8 @@ void AddUpCommand(Command& parent, const std::shared_ptr<ClusterArguments>& argu
   command.AddOption("--parity", &options.parity_chunk_count,
                     "Parity chunks for each object (m); default 3, or less below 7 nodes");
   command.AddOption("--racks", &options.rack_count, "Number of racks; default one for each node");
+  command.AddOption("--zones", &options.zone_count,
+                    "Number of zones; a node's zone is its index modulo this; default none");
   command.AddOption("--groups", &options.group_count, "Number of placement groups");
   command.AddOption("--scale-divisor", &options.scale_divisor,
                     "Divisor of the size thresholds that choose k");

@@ -30,6 +30,7 @@ Json EncodeOptions(const LocalClusterOptions& options) {
           {"memory_bytes", options.memory_bytes},
           {"parity_chunk_count", options.parity_chunk_count.value()},
           {"rack_count", options.rack_count},
+          {"zone_count", options.zone_count},
           {"group_count", options.group_count},
           {"scale_divisor", options.scale_divisor},
           {"network_delay_ns", options.network_delay.count()},
@@ -47,6 +48,7 @@ ClusterDescription DecodeDescription(const Json& json) {
                   .memory_bytes = options.at("memory_bytes"),
                   .parity_chunk_count = options.at("parity_chunk_count").get<int>(),
                   .rack_count = options.at("rack_count"),
+                  .zone_count = options.value("zone_count", 0),
                   .group_count = options.at("group_count"),
                   .scale_divisor = options.at("scale_divisor"),
                   .network_delay = Duration(options.at("network_delay_ns").get<int64_t>()),
@@ -63,8 +65,10 @@ ClusterDescription DecodeDescription(const Json& json) {
     description.controllers.push_back(DecodeDaemon(controller));
   }
   for (const Json& node : json.at("nodes")) {
-    description.nodes.push_back(
-        {DecodeDaemon(node), node.at("index"), node.at("rack"), node.at("memory_bytes")});
+    const Json zone = node.value("zone", Json());
+    description.nodes.push_back({DecodeDaemon(node), node.at("index"), node.at("rack"),
+                                 node.at("memory_bytes"),
+                                 zone.is_null() ? "" : zone.get<std::string>()});
   }
   if (description.options.has_gateway) description.gateway = DecodeDaemon(json.at("gateway"));
   if (description.options.has_s3_gateway)
@@ -127,7 +131,10 @@ Status WriteClusterDescription(const std::filesystem::path& path,
   }
   for (const LocalNode& node : description.nodes) {
     Json entry = EncodeDaemon(node);
-    entry.update({{"index", node.index}, {"rack", node.rack}, {"memory_bytes", node.memory_bytes}});
+    entry.update({{"index", node.index},
+                  {"rack", node.rack},
+                  {"zone", node.zone.empty() ? Json() : Json(node.zone)},
+                  {"memory_bytes", node.memory_bytes}});
     json["nodes"].push_back(std::move(entry));
   }
   try {

@@ -23,6 +23,7 @@ struct LocalClusterOptions {
   std::optional<int> parity_chunk_count;
   // Racks are runs of consecutive indexes. 0 gives each node its own rack.
   int rack_count = 0;
+  int zone_count = 0;        // A node's zone is its index modulo this. 0 gives the nodes no zone.
   uint32_t group_count = 0;  // 0 selects the controller's default.
   uint32_t scale_divisor = 1;
   Duration network_delay{0};  // Added to each round trip.
@@ -52,6 +53,7 @@ struct LocalNode : LocalDaemon {
   int index = 0;
   std::string rack;
   uint64_t memory_bytes = 0;
+  std::string zone;  // Empty without zones.
 };
 
 struct ClusterDescription {

@@ -70,13 +70,26 @@ Status ClusterDirectory::RemoveContents(const ClusterDescription& description) c
 
 Status ClusterDirectory::StartNode(const ClusterDescription& description, LocalNode& node) const {
   const LocalClusterOptions& options = description.options;
-  return StartDaemon(
-      {options.executable_path, "node", "--id", node.id, "--listen", node.address, "--rack",
-       node.rack, "--memory", std::to_string(node.memory_bytes), "--controllers",
-       JoinControllerAddresses(description), "--network-delay",
-       fmt::format("{}ns", options.network_delay.count()), "--isolation-file",
-       GetIsolationPath(node), "--state-file", path_ / "state" / (node.id + ".membership")},
-      options.node_arguments, node);
+  std::vector<std::string> arguments = {options.executable_path,
+                                        "node",
+                                        "--id",
+                                        node.id,
+                                        "--listen",
+                                        node.address,
+                                        "--rack",
+                                        node.rack,
+                                        "--memory",
+                                        std::to_string(node.memory_bytes),
+                                        "--controllers",
+                                        JoinControllerAddresses(description),
+                                        "--network-delay",
+                                        fmt::format("{}ns", options.network_delay.count()),
+                                        "--isolation-file",
+                                        GetIsolationPath(node),
+                                        "--state-file",
+                                        path_ / "state" / (node.id + ".membership")};
+  if (!node.zone.empty()) arguments.insert(arguments.end(), {"--zone", node.zone});
+  return StartDaemon(std::move(arguments), options.node_arguments, node);
 }
 
 Status ClusterDirectory::StartController(const ClusterDescription& description, bool is_first_start,

@@ -39,6 +39,7 @@ Status ValidateRange(std::string_view name, int64_t value, int64_t minimum, int6
 Status CompleteOptions(LocalClusterOptions& options) {
   RETURN_IF_ERROR(ValidateRange("the node count", options.node_count, 1, kMaxNodeCount));
   RETURN_IF_ERROR(ValidateRange("the rack count", options.rack_count, 0, options.node_count));
+  RETURN_IF_ERROR(ValidateRange("the zone count", options.zone_count, 0, options.node_count));
   RETURN_IF_ERROR(
       ValidateRange("the controller count", options.controller_count, 1, kMaxControllerCount));
   if (!options.parity_chunk_count) {
@@ -179,6 +180,8 @@ Status StartNodes(const ClusterDirectory& directory, int node_count, uint64_t me
                                  index,
                                  fmt::format("rack-{}", index * rack_count / options.node_count),
                                  memory_bytes});
+    if (options.zone_count > 0)
+      description.nodes.back().zone = fmt::format("zone-{}", index % options.zone_count);
     RETURN_IF_ERROR(RunOnHost(
         host, [&] { return directory.StartNode(description, description.nodes.back()); }));
   }

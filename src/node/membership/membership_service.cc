@@ -73,7 +73,8 @@ void MembershipService::ReportReleasableSources(GroupIndex group, const Epoch& e
 SelfReport MembershipService::BuildReport() const {
   const NodeOptions& options = context_.options;
   const InheritedGroups& inherited = configurations_.GetInheritedGroups();
-  return {.node = {options.node_id, context_.self, options.rack, options.memory_bytes},
+  return {.node = {options.node_id, context_.self, options.rack, options.memory_bytes,
+                   NodeState::kUp, options.zone},
           .cluster_id = context_.groups.GetParameters().cluster_id,
           .promised_term = configurations_.GetPromisedTerm(),
           .map_version = map_version_,
