@@ -44,10 +44,12 @@ size_t ConnectToAll(EventLoop& loop, const std::vector<Address>& addresses) {
   return failure_count;
 }
 
-void RunStorm(std::string_view port, const Credentials& credentials, size_t connection_count) {
+// Each loop has its own credentials, so no connection of the storm has a pre-shared key.
+void RunStorm(std::string_view port, const std::function<Credentials()>& load_credentials,
+              size_t connection_count) {
   const auto create_loop = [&] {
-    return *EventLoop::Create(
-        {.credentials = credentials, .connection_limit = CreateConnectionLimit(connection_count)});
+    return *EventLoop::Create({.credentials = load_credentials(),
+                               .connection_limit = CreateConnectionLimit(connection_count)});
   };
   const std::unique_ptr<EventLoop> probe_loop = create_loop();
   const Address probe_address = MakeAddress(connection_count, port);
@@ -78,9 +80,9 @@ void RunStorm(std::string_view port, const Credentials& credentials, size_t conn
   std::ranges::sort(probe_ms);
   std::cout
       << fmt::format(
-             R"({{"seconds": {}, "failure_count": {}, "probe_p50_ms": {}, "probe_max_ms": {}}})",
+             R"({{"seconds": {}, "failure_count": {}, "probe_p50_ms": {}, "probe_p99_ms": {}}})",
              ToSeconds(Clock::now() - start_time), failure_count.load(),
-             probe_ms[probe_ms.size() / 2], probe_ms.back())
+             probe_ms[probe_ms.size() / 2], probe_ms[probe_ms.size() * 99 / 100])
       << std::endl;
   std::getchar();
 }
@@ -90,7 +92,9 @@ void RunStorm(std::string_view port, const Credentials& credentials, size_t conn
 
 int main(int argument_count, char** arguments) {
   CHECK(argument_count == 5, "usage: connection_storm PORT TOKEN_FILE MODE CONNECTION_COUNT");
-  const auto credentials = stripecache::Credentials::LoadForClient(
-      arguments[2], {*stripecache::ParseTlsMode(arguments[3])});
-  stripecache::RunStorm(arguments[1], *credentials, std::stoul(arguments[4]));
+  const auto load_credentials = [&] {
+    return *stripecache::Credentials::LoadForClient(arguments[2],
+                                                    {*stripecache::ParseTlsMode(arguments[3])});
+  };
+  stripecache::RunStorm(arguments[1], load_credentials, std::stoul(arguments[4]));
 }

@@ -61,6 +61,13 @@ def read_usage(pid: int) -> tuple[int, float]:
     return int(fields[21]) * os.sysconf("SC_PAGESIZE"), seconds
 
 
+def read_kernel_bytes() -> int:
+    """Returns the memory of the machine's kernel objects and TCP buffers."""
+    slab_kib = Path("/proc/meminfo").read_text().partition("\nSlab:")[2].split()[0]
+    page_count = Path("/proc/net/sockstat").read_text().partition(" mem ")[2].split()[0]
+    return int(slab_kib) * 1024 + int(page_count) * os.sysconf("SC_PAGESIZE")
+
+
 def measure_storm(mode: str, connection_count: int) -> Figures:
     with tempfile.TemporaryDirectory() as directory:
         token_file, log_file = Path(directory, "token"), Path(directory, "log")
@@ -72,6 +79,7 @@ def measure_storm(mode: str, connection_count: int) -> Figures:
         try:
             wait_until(lambda: "memory limit" in log_file.read_text(), 60)
             start_bytes, start_seconds = read_usage(node.pid)
+            kernel_bytes = -read_kernel_bytes()
             program = BUILD_DIRECTORY / "bin" / "connection_storm"
             command = [str(program), STORM_PORT, str(token_file), mode, str(connection_count)]
             with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as storm:
@@ -79,6 +87,7 @@ def measure_storm(mode: str, connection_count: int) -> Figures:
                 report = json.loads(storm.stdout.readline())
                 end_bytes, end_seconds = read_usage(node.pid)
                 client_seconds = read_usage(storm.pid)[1]
+                kernel_bytes += read_kernel_bytes()
         finally:
             node.send_signal(signal.SIGINT)
             node.wait()
@@ -86,10 +95,11 @@ def measure_storm(mode: str, connection_count: int) -> Figures:
         "seconds": report["seconds"],
         "retries": report["failure_count"],
         "node kB each": (end_bytes - start_bytes) / connection_count / 1e3,
+        "kernel kB each": kernel_bytes / 2 / connection_count / 1e3,  # Both ends are here.
         "node us each": (end_seconds - start_seconds) / connection_count * 1e6,
         "client us each": client_seconds / connection_count * 1e6,
         "other calls p50 ms": report["probe_p50_ms"],
-        "max ms": report["probe_max_ms"],
+        "p99 ms": report["probe_p99_ms"],
     }
 
 

@@ -35,6 +35,15 @@ TEST(FuzzTest, ConnectionSurvivesRandomFrames) {
   EXPECT_GT(message_count, 1000);
 }
 
+TEST(FuzzTest, TlsStreamReturnsOnlyApplicationData) {
+  size_t byte_count = 0;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    std::mt19937_64 random(seed);
+    byte_count += FuzzTlsRecords(DrawBytes(random, 500));
+  }
+  EXPECT_GT(byte_count, kMiB);
+}
+
 TEST(FuzzTest, ClusterSurvivesCorruptMessages) {
   size_t change_count = 0;
   for (uint64_t seed = 0; seed < 100; ++seed) {

@@ -93,6 +93,9 @@ Status Credentials::ReloadFiles() {
       if (entry.second.role == role) accepted_tokens_.insert(entry);
     }
   }
+  // The node secrets are what a server presents.
+  if (!accepted_files_.node_secret_file.empty())
+    tls_->GetPreSharedKeys().SetNodeSecrets(presented_tokens_);
   const Status tls_status = tls_->ReloadFiles();
   return first_error.IsOk() ? tls_status : first_error;
 }

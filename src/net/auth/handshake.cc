@@ -4,6 +4,8 @@
 #include <nettle/memxor.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "net/auth/hmac.h"
 
 namespace stripecache {
@@ -106,7 +108,7 @@ Result<std::string> Handshake::HandleFrame(const Frame& frame, const Credentials
                      static_cast<int>(frame.header.kind), static_cast<int>(expected_kind_));
   }
   if (expected_kind_ == FrameKind::kHello) return HandleHello(frame.body, credentials);
-  if (expected_kind_ == FrameKind::kWelcome) return HandleWelcome(frame.body);
+  if (expected_kind_ == FrameKind::kWelcome) return HandleWelcome(frame.body, credentials);
   return HandleProof(frame.body);
 }
 
@@ -126,8 +128,11 @@ Result<std::string> Handshake::HandleHello(std::string_view body, const Credenti
   WelcomeBody welcome{{.nonce = GenerateNonce()}};
   if (credentials.IsAuthenticationRequired() || !hello.token_ids.empty() ||
       !hello.named_token_ids.empty()) {
-    transcript_ = Serialize(hello.client) + Serialize(welcome.server) + channel_binding_;
+    transcript_ = Serialize(hello.client) + (has_pre_shared_key_ ? "" : Serialize(welcome.server)) +
+                  channel_binding_;
     RETURN_IF_ERROR(SelectToken(hello, credentials, welcome));
+    if (transport_ == Transport::kTls && !has_pre_shared_key_)
+      welcome.pre_shared_key = credentials.GetTls().GetPreSharedKeys().IssueKey();
     // A token id can be replayed, so only the proof over this end's nonce authenticates the client.
     expected_kind_ = FrameKind::kProof;
   } else {
@@ -159,7 +164,8 @@ Status Handshake::SelectToken(const HelloBody& hello, const Credentials& credent
     if (!token) continue;
     peer_ = {.role = token->grant.GetRole(), .named_token = token};
     welcome.named_token_id = id;
-    welcome.signature = SignMessage(token->keys, std::string(kServerProofLabel) + transcript_);
+    if (!has_pre_shared_key_)
+      welcome.signature = SignMessage(token->keys, std::string(kServerProofLabel) + transcript_);
     client_digest_ =
         ComputeDigest(ViewBytes(token->keys.stored_key), kClientProofLabel, transcript_);
     return {};
@@ -167,50 +173,75 @@ Status Handshake::SelectToken(const HelloBody& hello, const Credentials& credent
   return {StatusCode::kUnauthenticated, DescribeRejection(hello, credentials)};
 }
 
-std::optional<Digest> Handshake::ComputeClientProof(const std::string& token,
-                                                    const WelcomeBody& welcome) const {
+bool Handshake::VerifyServerProof(const std::string& token, const WelcomeBody& welcome) const {
   const std::optional<TokenSecret> secret = ParseNamedToken(token);
-  if (!secret) {
-    if (!AreDigestsEqual(welcome.proof, ComputeDigest(token, kServerProofLabel, transcript_)))
-      return std::nullopt;
-    return ComputeDigest(token, kClientProofLabel, transcript_);
-  }
+  if (!secret)
+    return AreDigestsEqual(welcome.proof, ComputeDigest(token, kServerProofLabel, transcript_));
+  return welcome.named_token_id == ComputeTokenId(secret->ComputeStoredKey()) &&
+         VerifySignature(*secret, std::string(kServerProofLabel) + transcript_, welcome.signature);
+}
+
+Digest Handshake::ComputeClientProof(const std::string& token) const {
+  const std::optional<TokenSecret> secret = ParseNamedToken(token);
+  if (!secret) return ComputeDigest(token, kClientProofLabel, transcript_);
   const Digest stored_key = secret->ComputeStoredKey();
-  if (welcome.named_token_id != ComputeTokenId(stored_key) ||
-      !VerifySignature(*secret, std::string(kServerProofLabel) + transcript_, welcome.signature)) {
-    return std::nullopt;
-  }
   return MaskKey(secret->client_key,
                  ComputeDigest(ViewBytes(stored_key), kClientProofLabel, transcript_));
 }
 
-Result<std::string> Handshake::HandleWelcome(std::string_view body) {
+std::string Handshake::AcceptPreSharedKey(std::string_view channel_binding) {
+  has_pre_shared_key_ = true;
+  if (expected_kind_ != FrameKind::kWelcome) return {};
+  transcript_ += channel_binding;
+  // The client does not know yet which token the server selects.
+  std::vector<Digest> proofs;
+  proofs.reserve(presented_tokens_.size());
+  for (const std::string& token : presented_tokens_) proofs.push_back(ComputeClientProof(token));
+  return EncodeFrame(FrameKind::kProof, 0, Serialize(proofs));
+}
+
+Result<std::string> Handshake::HandleWelcome(std::string_view body,
+                                             const Credentials& credentials) {
   ASSIGN_OR_RETURN(const WelcomeBody welcome, ParseBody<WelcomeBody>(body));
   RETURN_IF_ERROR(ValidatePeer(welcome.server, kProtocolVersion));
-  transcript_ += Serialize(welcome.server) + channel_binding_;
-  std::string response;
-  for (const std::string& token : presented_tokens_) {
-    if (const std::optional<Digest> proof = ComputeClientProof(token, welcome))
-      response = EncodeFrame(FrameKind::kProof, 0, Serialize(*proof));
+  if (has_pre_shared_key_ || presented_tokens_.empty()) {
+    expected_kind_ = FrameKind::kMessage;
+    return std::string();
   }
-  if (!presented_tokens_.empty() && response.empty()) {
+  transcript_ += Serialize(welcome.server) + channel_binding_;
+  const auto token = std::ranges::find_if(presented_tokens_, [&](const std::string& candidate) {
+    return VerifyServerProof(candidate, welcome);
+  });
+  if (token == presented_tokens_.end()) {
     return MakeError(StatusCode::kUnauthenticated,
                      "the server did not prove that it knows the token{}",
                      transport_ == Transport::kTls ? ", or a proxy terminates TLS" : "");
   }
+  // The proof does not cover the key, but shows that the server is the other end of this channel.
+  if (welcome.pre_shared_key && transport_ == Transport::kTls) {
+    credentials.GetTls().GetPreSharedKeys().StoreClientKey(*welcome.pre_shared_key, *token,
+                                                           std::chrono::steady_clock::now());
+  }
   expected_kind_ = FrameKind::kMessage;
-  return response;
+  return EncodeFrame(FrameKind::kProof, 0, Serialize(ComputeClientProof(*token)));
+}
+
+bool Handshake::VerifyClientProof(const Digest& proof) const {
+  if (!peer_.named_token) return AreDigestsEqual(proof, client_digest_);
+  return AreDigestsEqual(ComputeSha256(ViewBytes(MaskKey(proof, client_digest_))),
+                         peer_.named_token->keys.stored_key);
 }
 
 Result<std::string> Handshake::HandleProof(std::string_view body) {
-  ASSIGN_OR_RETURN(const Digest proof, ParseBody<Digest>(body));
-  const bool is_valid =
-      peer_.named_token ? AreDigestsEqual(ComputeSha256(ViewBytes(MaskKey(proof, client_digest_))),
-                                          peer_.named_token->keys.stored_key)
-                        : AreDigestsEqual(proof, client_digest_);
-  if (!is_valid) {
-    return Status(StatusCode::kUnauthenticated, "the client did not prove that it knows the token");
+  std::vector<Digest> proofs;
+  if (has_pre_shared_key_) {
+    ASSIGN_OR_RETURN(proofs, ParseBody<std::vector<Digest>>(body));
+  } else {
+    ASSIGN_OR_RETURN(proofs.emplace_back(), ParseBody<Digest>(body));
   }
+  if (std::ranges::none_of(proofs,
+                           [this](const Digest& proof) { return VerifyClientProof(proof); }))
+    return Status(StatusCode::kUnauthenticated, "the client did not prove that it knows the token");
   expected_kind_ = FrameKind::kMessage;
   return std::string();
 }

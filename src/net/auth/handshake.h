@@ -54,8 +54,10 @@ struct WelcomeBody {
   // For a named token. Its holder cannot produce the signature.
   TokenId named_token_id{};
   Signature signature{};
+  // For the client's further TLS connections. Only on one that has a certificate instead.
+  std::optional<PreSharedKey> pre_shared_key;
 
-  STRIPECACHE_FIELDS(server, proof, kAppended, named_token_id, signature)
+  STRIPECACHE_FIELDS(server, proof, kAppended, named_token_id, signature, kAppended, pre_shared_key)
 };
 
 // One end of a handshake. It is the server's end unless StartClient is called.
@@ -65,6 +67,12 @@ class Handshake {
 
   // Returns the kHello frame.
   std::string StartClient(const Credentials& credentials);
+
+  // Call once a TLS handshake has used a PreSharedKey, before any HandleFrame. That key has
+  // authenticated the server, so the client need not wait for kWelcome. Returns the client's kProof
+  // frame, which requests may follow, and nothing on a server.
+  std::string AcceptPreSharedKey(std::string_view channel_binding);
+  bool HasPreSharedKey() const { return has_pre_shared_key_; }
 
   // Returns the frame to send in response, which may be empty. Fails with kUnauthenticated
   // or kCorrupt. Requires !IsComplete(). Both proofs cover the `channel_binding` of a TLS
@@ -85,17 +93,19 @@ class Handshake {
   Result<std::string> HandleHello(std::string_view body, const Credentials& credentials);
   Status ValidateTransport(const HelloBody& hello, TlsMode mode);
   Status SelectToken(const HelloBody& hello, const Credentials& credentials, WelcomeBody& welcome);
-  // Returns nothing unless `welcome` proves that the server accepts `token`.
-  std::optional<Digest> ComputeClientProof(const std::string& token,
-                                           const WelcomeBody& welcome) const;
-  Result<std::string> HandleWelcome(std::string_view body);
+  // Returns whether `welcome` proves that the server accepts `token`.
+  bool VerifyServerProof(const std::string& token, const WelcomeBody& welcome) const;
+  Digest ComputeClientProof(const std::string& token) const;
+  Result<std::string> HandleWelcome(std::string_view body, const Credentials& credentials);
+  bool VerifyClientProof(const Digest& proof) const;
   Result<std::string> HandleProof(std::string_view body);
 
   Transport transport_;
   bool is_tls_required_ = false;
+  bool has_pre_shared_key_ = false;
   FrameKind expected_kind_ = FrameKind::kHello;
   // The serialized descriptions of the client and the server, and the channel binding. Both proofs
-  // cover it.
+  // cover it. With a pre-shared key it lacks the server's, and the binding alone prevents a replay.
   std::string transcript_;
   std::string channel_binding_;
   // A copy, because the credentials may be reloaded between kHello and kWelcome.

@@ -33,6 +33,8 @@ class ByteStream {
   // Raises no SIGPIPE. A failure also ends the input.
   virtual Result<size_t> WriteBytes(std::span<iovec> buffers, WriteOptions options) = 0;
   virtual bool CanWriteByReference() const = 0;
+  // Passes another descriptor of the same socket.
+  virtual void ReplaceDescriptor(int /*socket*/) {}
 
   // The rest matters only for TLS; see tls/tls_stream.h.
 
@@ -42,8 +44,11 @@ class ByteStream {
   virtual size_t GetUndecodedBytes() const { return 0; }
   // Returns the memory of buffers that an idle stream does not have.
   virtual size_t GetAllocatedBytes() const { return 0; }
-  // Returns a secret that only the two ends of this stream share. Requires a read of some bytes.
-  virtual Result<std::string> ExportChannelBinding() { return std::string(); }
+  // Returns a secret that only the two ends of this stream share. Requires a read of some bytes, or
+  // HasPreSharedKey.
+  virtual std::string GetChannelBinding() const { return {}; }
+  // Returns whether the handshake is complete, and both ends have proved the client's PreSharedKey.
+  virtual bool HasPreSharedKey() const { return false; }
 };
 
 // `socket` must outlive the stream.

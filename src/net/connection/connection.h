@@ -29,6 +29,9 @@ struct ConnectionContext {
   // If set, established connections queue their reads and writes here instead of running them. The
   // loop later calls FinishTransfer or ReclaimStream for each that still has its connection.
   std::function<void(std::shared_ptr<StreamTransfer>)> queue_transfer;
+  // If set and it returns true, another thread runs the read that answers a TLS ClientHello. The
+  // loop later calls FinishTransfer, if the transfer still has its connection.
+  std::function<bool(const std::shared_ptr<StreamTransfer>&)> offload_handshake;
   bool has_io_threads = false;  // Whether several threads may be waiting for events.
   Credentials credentials;
   std::shared_ptr<ConnectionLimit> connection_limit;
@@ -133,6 +136,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void StartStream(Transport transport);
   // Call before each read until IsEstablished. Returns false if there is nothing to read.
   bool NegotiateTransport();
+  // Call before each frame until IsEstablished.
+  void CheckPreSharedKey();
   void Reconnect(Transport transport);
 
   // The receive path, in connection_receive.cc.

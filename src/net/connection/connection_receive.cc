@@ -28,6 +28,7 @@ bool Connection::IsReceiving() const {
 // Continues in FinishTransfer if it queues a read.
 void Connection::ReceiveInput() {
   if (is_readable_ && !IsEstablished()) is_readable_ = NegotiateTransport();
+  if (transfer_) return;
   while (true) {
     if (std::exchange(has_unhandled_read_, false)) ParseInput();
     if (!is_readable_ || HasFailed() || is_input_paused_ || context_.is_iteration_ended ||
@@ -123,6 +124,7 @@ void Connection::IncomingPayload::CountBytes(size_t size) {
 }
 
 void Connection::ParseInput() {
+  if (!IsEstablished()) CheckPreSharedKey();
   std::string_view input = unparsed_input_;
   while (!input.empty() && !HasFailed() && deferred_requests_.size() < kMaxDeferredBytes) {
     const Result<std::optional<Frame>> frame = parser_.ParseFrame(input, GetMaxMessageBodyBytes());
@@ -164,9 +166,9 @@ Status Connection::HandleFrame(const Frame& frame) {
 }
 
 Status Connection::HandleHandshakeFrame(const Frame& frame) {
-  ASSIGN_OR_RETURN(const std::string channel_binding, stream_->ExportChannelBinding());
-  ASSIGN_OR_RETURN(const std::string response,
-                   handshake_->HandleFrame(frame, context_.credentials, channel_binding));
+  ASSIGN_OR_RETURN(
+      const std::string response,
+      handshake_->HandleFrame(frame, context_.credentials, stream_->GetChannelBinding()));
   send_queue_.EnqueueHandshakeFrame(response);
   if (handshake_->IsComplete()) {
     if (handshake_->GetTransport() == Transport::kTls)

@@ -22,9 +22,13 @@ void Connection::StartStream(Transport transport) {
     // The caller of a cancelled request may overwrite its payload, which must not reach the
     // network.
     stream_ = CreateTcpStream(socket, !IsOutgoing() || IsLoopbackAddress(*server_address_));
+  } else if (IsOutgoing()) {
+    stream_ = CreateTlsClientStream(
+        socket, tls, *server_address_,
+        tls.GetPreSharedKeys().FindClientKey(context_.credentials.GetPresentedTokens(),
+                                             std::chrono::steady_clock::now()));
   } else {
-    stream_ = IsOutgoing() ? CreateTlsClientStream(socket, tls, *server_address_)
-                           : CreateTlsServerStream(socket, tls);
+    stream_ = CreateTlsServerStream(socket, tls);
   }
   handshake_ = std::make_unique<Handshake>(transport);
   if (!IsOutgoing()) return;
@@ -57,7 +61,10 @@ bool Connection::NegotiateTransport() {
     if (!is_tls_off) {
       context_.has_accepted_tls = true;
       StartStream(Transport::kTls);
-      return true;
+      auto transfer = std::make_shared<StreamTransfer>(*this, *stream_, StreamRead(), 0);
+      if (context_.offload_handshake && context_.offload_handshake(transfer))
+        transfer_ = std::move(transfer);
+      return transfer_ == nullptr;
     }
     // Unread input would turn the close into a reset, which can discard the kError frame.
     std::ignore = stream_->DiscardBytes(kMaxControlBodyBytes * 16);
@@ -77,6 +84,16 @@ bool Connection::NegotiateTransport() {
     Reconnect(Transport::kPlainAfterTls);
   }
   return false;
+}
+
+void Connection::CheckPreSharedKey() {
+  if (!stream_->HasPreSharedKey() || handshake_->HasPreSharedKey()) return;
+  context_.environment->CountEvent("net.tls_pre_shared_key");
+  const std::string proof = handshake_->AcceptPreSharedKey(stream_->GetChannelBinding());
+  if (!IsOutgoing()) return;
+  send_queue_.EnqueueHandshakeFrame(proof);
+  send_queue_.SetSuspended(false);
+  establishment_time_ = std::chrono::steady_clock::now();
 }
 
 // Only a kHello frame has been sent. The send queue still counts it, which merely loosens the check

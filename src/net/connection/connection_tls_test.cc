@@ -183,5 +183,91 @@ TEST_F(ConnectionTlsTest, PayloadsSurviveTheCancellationOfOthersOnIoThreads) {
   EXPECT_EQ(GetCounter(*client, "net.request_resent"), 0);
 }
 
+// The first call authenticates the first server, which issues a key.
+class PreSharedKeyTest : public ConnectionTlsTest {
+ protected:
+  void SetUp() override {
+    StartDaemon(token_file, node_secret_file);
+    StartClient({.credentials = *Credentials::LoadForClient(client_token_file.GetPath(), kTls)});
+    ASSERT_THAT(CallServer(), IsOk());
+  }
+  void StartDaemon(const TemporaryFile& read_tokens, const TemporaryFile& node_secrets) {
+    StartServer(
+        {.credentials = *Credentials::LoadForServer(
+             {.read_token_file = read_tokens.GetPath(), .node_secret_file = node_secrets.GetPath()},
+             kTls)});
+  }
+  uint64_t CountKeyUses() { return GetCounter(*client, "net.tls_pre_shared_key"); }
+
+  static inline const TlsOptions kTls{TlsMode::kRequired};
+  const TemporaryFile client_token_file{"unknown-0123456789abcdef\ntoken-0123456789abcdef"};
+  const TemporaryFile node_secret_file{"secret-0123456789abcdef"};
+  const TemporaryFile other_file{"other-0123456789abcdef"};
+};
+
+TEST_F(PreSharedKeyTest, RequestToAnotherDaemonDoesNotWaitForItsWelcome) {
+  StartDaemon(token_file, TemporaryFile("new-0123456789abcdef\nsecret-0123456789abcdef"));
+  const auto call = StartCall("ping");
+  PollUntil({server.get(), client.get()}, [&] { return CountKeyUses() == 1; });
+  PollUntil({server.get()}, [&] { return request_count == 2; });
+  EXPECT_THAT(WaitForCall(*call), IsOk());
+}
+
+TEST_F(PreSharedKeyTest, DaemonWithAnotherNodeSecretUsesItsCertificateAndIssuesItsOwnKey) {
+  for (const uint64_t expected_count : {0, 1}) {
+    StartDaemon(token_file, other_file);
+    EXPECT_THAT(CallServer(), IsOk());
+    EXPECT_EQ(CountKeyUses(), expected_count);
+  }
+}
+
+TEST_F(PreSharedKeyTest, KeyDoesNotReplaceTheToken) {
+  StartDaemon(other_file, node_secret_file);
+  EXPECT_THAT(CallServer(), IsError(StatusCode::kUnauthenticated, "does not accept"));
+  EXPECT_EQ(CountKeyUses(), 1);
+  EXPECT_EQ(request_count, 1);
+}
+
+TEST_F(PreSharedKeyTest, RelayWithItsOwnCertificateGetsNoRequest) {
+  Relay relay(address, Relay::Mode::kTerminateTls);
+  EXPECT_THAT(CallThroughRelay(relay), IsError(StatusCode::kUnauthenticated, "terminates TLS"));
+  EXPECT_EQ(relay.GetRecording().find("secret-key"), std::string::npos);
+  EXPECT_EQ(CountKeyUses(), 0);
+}
+
+TEST(PreSharedKeysTest, ClientKeyEndsWithItsLifetimeOrItsToken) {
+  PreSharedKeys keys;
+  const std::vector<std::string> tokens = {"old", "new"};
+  const TimePoint now = std::chrono::steady_clock::now();
+  keys.StoreClientKey({}, "old", now);
+  EXPECT_TRUE(keys.FindClientKey(tokens, now));
+  EXPECT_FALSE(keys.FindClientKey(tokens, now + kPreSharedKeyLifetime));
+  EXPECT_FALSE(keys.FindClientKey(std::span(tokens).last(1), now));
+}
+
+TEST_F(ConnectionTlsTest, ServerAnswersEveryClientOfABurst) {
+  StartLoops(TlsMode::kRequired, TlsMode::kRequired);
+  const Credentials credentials =
+      *Credentials::LoadForClient(token_file.GetPath(), {TlsMode::kRequired});
+  std::vector<std::unique_ptr<EventLoop>> clients(100);
+  std::vector<std::unique_ptr<TestCall>> calls;
+  for (auto& loop : clients) {
+    loop = CreateLoop({.credentials = credentials});
+    calls.push_back(StartCall(*loop, address, {}));
+    loop->Poll();
+  }
+  for (size_t index = 0; index < clients.size(); ++index) {
+    // Every third one leaves during its handshake.
+    if (index % 3 == 0) {
+      calls[index].reset();
+      clients[index].reset();
+      continue;
+    }
+    PollUntil({server.get(), clients[index].get()},
+              [&] { return calls[index]->status.has_value(); });
+    EXPECT_THAT(*calls[index]->status, IsOk());
+  }
+}
+
 }  // namespace
 }  // namespace stripecache

@@ -41,6 +41,7 @@ class TcpStream final : public ByteStream {
   }
 
   bool CanWriteByReference() const override { return can_write_by_reference_; }
+  void ReplaceDescriptor(int socket) override { socket_ = socket; }
 
  private:
   static Result<size_t> ConvertReadResult(ssize_t size) {
@@ -49,7 +50,7 @@ class TcpStream final : public ByteStream {
     return std::max<ssize_t>(size, 0);
   }
 
-  const int socket_;
+  int socket_;
   const bool can_write_by_reference_;
 };
 

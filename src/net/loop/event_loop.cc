@@ -23,6 +23,7 @@
 #include "net/loop/call_table.h"
 #include "net/loop/callback_queue.h"
 #include "net/loop/cpu_limit.h"
+#include "net/loop/handshake_queue.h"
 #include "net/loop/job_table.h"
 #include "net/loop/loop_scheduler.h"
 #include "net/loop/stall_meter.h"
@@ -150,6 +151,7 @@ class EpollEventLoop final : public EventLoop, private LoopScheduler::Loop {
   void FlushConnections();
   void DispatchEvent(const epoll_event& event);
   void AcceptConnections();
+  void PauseAccepting();
   void ScheduleAcceptRetry();
   PayloadReceiver HandleMessage(Connection& connection, uint64_t call_id,
                                 const IncomingMessage& message);
@@ -170,6 +172,7 @@ class EpollEventLoop final : public EventLoop, private LoopScheduler::Loop {
   CallTable calls_;
   CallbackQueue callback_queue_;
   JobTable jobs_;
+  HandshakeQueue handshakes_{callback_queue_};
   std::optional<CloseOnForkDescriptor> listener_;
   RequestCallback request_callback_;
   std::shared_ptr<void> pipe_retention_;  // Only a server keeps its pipes while it is idle.
@@ -270,6 +273,11 @@ Result<Address> EpollEventLoop::Listen(const Address& address, RequestCallback c
   listener_.emplace(std::move(listener.socket));
   request_callback_ = std::move(callback);
   pipe_retention_ = RetainPipes();
+  context_.offload_handshake = [this](const std::shared_ptr<StreamTransfer>& transfer) {
+    const bool is_offloaded = handshakes_.OfferHandshake(transfer, GetTime());
+    if (is_offloaded) CountEvent("net.tls_handshake_offloaded");
+    return is_offloaded;
+  };
   return listener.address;
 }
 
@@ -382,6 +390,8 @@ void EpollEventLoop::DispatchEvent(const epoll_event& event) {
 }
 
 void EpollEventLoop::AcceptConnections() {
+  // The kernel's queue then bounds the wait, so that few clients give up during their handshake.
+  if (handshakes_.IsFull()) return PauseAccepting();
   const Status status =
       connections_.AcceptConnections(listener_->Get(), stall_timeout_ / kMaxStalledCheckCount);
   if (status.IsOk()) return;
@@ -390,6 +400,10 @@ void EpollEventLoop::AcceptConnections() {
     next_accept_warning_time_ = GetTime() + kAcceptWarningInterval;
     spdlog::warn("{}, with {} connections open", status.GetMessage(), GetConnectionCount());
   }
+  PauseAccepting();
+}
+
+void EpollEventLoop::PauseAccepting() {
   epoll_ctl(epoll_.Get(), EPOLL_CTL_DEL, listener_->Get(), nullptr);
   ScheduleAcceptRetry();
 }

@@ -2,6 +2,7 @@
 
 #include "common/file.h"
 #include "net/tls/openssl.h"
+#include "net/tls/tls_handshake.h"
 
 namespace stripecache {
 namespace {
@@ -41,9 +42,10 @@ Result<SslContext> CreateContext() {
   }
   openssl.ERR_clear_error();
   openssl.SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE);
-  // An idle connection keeps no record buffer.
+  // A handshake that waits for its peer keeps no record buffer.
   openssl.SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
-  // Connections are long-lived, and a ticket would not outlast the restart that ends them.
+  openssl.SSL_CTX_set_keylog_callback(context, TlsHandshake::RecordSecret);
+  // RecordCipher starts at sequence number 0, which a ticket would have used.
   openssl.SSL_CTX_set_num_tickets(context, 0);
   openssl.SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   return owner;

@@ -8,6 +8,7 @@
 
 #include "common/status.h"
 #include "net/address.h"
+#include "net/tls/pre_shared_keys.h"
 #include "stripecache/tls_options.h"
 
 struct ssl_ctx_st;  // NOLINT(readability-identifier-naming)
@@ -44,6 +45,7 @@ class TlsContexts {
   // Call for each connection, because ReloadFiles replaces the contexts.
   Result<SslContext> GetServerContext();
   Result<SslContext> GetClientContext();
+  PreSharedKeys& GetPreSharedKeys() { return pre_shared_keys_; }
 
   // Applies the files that have changed. Fails with kInvalidArgument if one is unreadable or
   // invalid, and then keeps its previous context.
@@ -64,6 +66,7 @@ class TlsContexts {
 
   TlsOptions options_;
   CertificateFiles files_;
+  PreSharedKeys pre_shared_keys_;
   std::mutex mutex_;  // Guards the members below. It is held only inside an OpenSslScope.
   CachedContext server_;
   CachedContext client_;

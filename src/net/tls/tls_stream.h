@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "common/bytes.h"
@@ -19,14 +20,16 @@ namespace stripecache {
 inline constexpr uint8_t kTlsHandshakeRecordType = 22;
 // The header, content type and authentication tag of a record.
 inline constexpr size_t kTlsRecordOverheadBytes = 22;
-// RFC 8446, section 5.5, allows about 360 GiB for each AES-GCM key.
-inline constexpr uint64_t kMaxBytesPerTlsKey = 64 * kGiB;
+// RFC 8446, section 5.5, allows about 24 million records for each AES-GCM key.
+inline constexpr uint64_t kMaxRecordsPerTlsKey = uint64_t{1} << 22;
 
 // `socket` and `contexts` must outlive the stream. A failed handshake fails the next read: with
 // kUnauthenticated if either end rejects a certificate, and otherwise with kCorrupt.
 std::unique_ptr<ByteStream> CreateTlsServerStream(int socket, TlsContexts& contexts);
-std::unique_ptr<ByteStream> CreateTlsClientStream(int socket, TlsContexts& contexts,
-                                                  const Address& server_address,
-                                                  uint64_t max_bytes_per_key = kMaxBytesPerTlsKey);
+// If the server accepts `offered_key`, the caller must write once HasPreSharedKey is true.
+std::unique_ptr<ByteStream> CreateTlsClientStream(
+    int socket, TlsContexts& contexts, const Address& server_address,
+    std::optional<PreSharedKey> offered_key = {},
+    uint64_t max_records_per_key = kMaxRecordsPerTlsKey);
 
 }  // namespace stripecache

@@ -28,13 +28,13 @@ Result<std::string> ReadText(ByteStream& stream, size_t max_size) {
 }
 
 struct StreamPair {
-  explicit StreamPair(TlsContexts& contexts, uint64_t max_bytes_per_key = kMaxBytesPerTlsKey) {
+  explicit StreamPair(TlsContexts& contexts, uint64_t max_records_per_key = kMaxRecordsPerTlsKey) {
     const Listener listener = *OpenListener(*ResolveAddress("127.0.0.1:0"));
     client_socket = *StartConnection(listener.address);
     CHECK(PollSocket(listener.socket, POLLIN, 60'000));
     server_socket = *AcceptConnection(listener.socket.Get());
-    client =
-        CreateTlsClientStream(client_socket.Get(), contexts, listener.address, max_bytes_per_key);
+    client = CreateTlsClientStream(client_socket.Get(), contexts, listener.address, {},
+                                   max_records_per_key);
     server = CreateTlsServerStream(server_socket.Get(), contexts);
     CHECK(*WriteText(*client, "first") == 5);
     while (ReadText(*server, 5)->empty()) CHECK(ReadText(*client, 1)->empty());
@@ -49,10 +49,10 @@ struct StreamPair {
 class TlsStreamTest : public testing::Test {
  protected:
   TlsContexts contexts;
-  StreamPair pair{contexts, /*max_bytes_per_key=*/kMiB};
+  StreamPair pair{contexts, /*max_records_per_key=*/64};
 };
 
-// The reader acts only on events, and the keys change every MiB.
+// The reader acts only on events, and the keys change every 64 records.
 TEST_F(TlsStreamTest, BytesArriveIntactWithRandomReadAndWriteSizes) {
   const std::string expected = MakeRandomBytes(24 * kMiB);
   std::mt19937 random(1);
@@ -104,10 +104,10 @@ TEST_F(TlsStreamTest, WriterMayReplaceTheBytesThatAShortWriteLeft) {
 }
 
 TEST_F(TlsStreamTest, BothEndsExportTheSameBindingAndOtherConnectionsAnother) {
-  const std::string binding = *pair.client->ExportChannelBinding();
+  const std::string binding = pair.client->GetChannelBinding();
   EXPECT_EQ(binding.size(), 32);
-  EXPECT_EQ(*pair.server->ExportChannelBinding(), binding);
-  EXPECT_NE(*StreamPair(contexts).server->ExportChannelBinding(), binding);
+  EXPECT_EQ(pair.server->GetChannelBinding(), binding);
+  EXPECT_NE(StreamPair(contexts).server->GetChannelBinding(), binding);
 }
 
 TEST_F(TlsStreamTest, ForgedRecordFailsAfterTheBytesBeforeIt) {
