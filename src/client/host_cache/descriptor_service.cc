@@ -4,29 +4,18 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
-#include <array>
-#include <cstring>
 #include <thread>
+#include <vector>
 
 #include "common/time.h"
 #include "net/loop/close_on_fork.h"
+#include "net/loop/descriptor_passing.h"
 #include "net/loop/worker_pool.h"
 
 namespace stripecache {
 namespace {
 
 constexpr timeval kRequestTimeout{.tv_usec = 100'000};
-
-// A message of one byte and one descriptor.
-struct DescriptorMessage {
-  char byte = 0;
-  iovec payload{&byte, 1};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
-  msghdr header{.msg_iov = &payload,
-                .msg_iovlen = 1,
-                .msg_control = control.data(),
-                .msg_controllen = control.size()};
-};
 
 // `attach` is bind or connect.
 FileDescriptor CreateSocket(const std::string& name, decltype(&connect) attach) {
@@ -53,12 +42,7 @@ void ServeDescriptor(int listener, int descriptor) {
     if (!connection.IsValid() && (errno == EBADF || errno == ENOTSOCK)) return;
     if (!connection.IsValid()) std::this_thread::sleep_for(10ms);
     if (geteuid() != user_id || !HasOwnUser(connection)) continue;
-    DescriptorMessage message;
-    cmsghdr* control = CMSG_FIRSTHDR(&message.header);
-    *control = {
-        .cmsg_len = CMSG_LEN(sizeof descriptor), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
-    std::memcpy(CMSG_DATA(control), &descriptor, sizeof descriptor);
-    sendmsg(connection.Get(), &message.header, MSG_NOSIGNAL);
+    SendDescriptors(connection.Get(), AsBytes(std::string_view("\0", 1)), {&descriptor, 1});
   }
 }
 
@@ -78,14 +62,11 @@ Status StartDescriptorService(const std::string& name, int descriptor) {
 FileDescriptor RequestDescriptor(const std::string& name) {
   const FileDescriptor connection = CreateSocket(name, connect);
   setsockopt(connection.Get(), SOL_SOCKET, SO_RCVTIMEO, &kRequestTimeout, sizeof kRequestTimeout);
-  DescriptorMessage message;
-  if (!HasOwnUser(connection) || recvmsg(connection.Get(), &message.header, MSG_CMSG_CLOEXEC) != 1)
-    return {};
-  int descriptor = -1;
-  if (const cmsghdr* control = CMSG_FIRSTHDR(&message.header);
-      control != nullptr && control->cmsg_type == SCM_RIGHTS)
-    std::memcpy(&descriptor, CMSG_DATA(control), sizeof descriptor);
-  return FileDescriptor(descriptor);
+  std::byte body{};
+  std::vector<int> descriptors;
+  if (HasOwnUser(connection)) ReceiveDescriptors(connection.Get(), {&body, 1}, descriptors);
+  std::vector<FileDescriptor> owners(descriptors.begin(), descriptors.end());
+  return owners.empty() ? FileDescriptor() : std::move(owners.front());
 }
 
 }  // namespace stripecache

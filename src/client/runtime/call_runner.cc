@@ -26,7 +26,7 @@ struct RuntimeRegistry {
   // Half of the descriptors are left to the host program.
   const size_t max_connection_count = sysconf(_SC_OPEN_MAX) / 2;
   const std::shared_ptr<ConnectionLimit> connection_limit =
-      CreateConnectionLimit(max_connection_count);
+      CreateDescriptorLimit(max_connection_count);
   std::mutex mutex;
   std::map<Key, Entry> entries;  // Guarded by `mutex`.
 };

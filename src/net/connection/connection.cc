@@ -69,10 +69,16 @@ void Connection::ScheduleFlush() {
 
 bool Connection::AcquireSocket() {
   if (!socket_) return false;
-  if (socket_->Acquire()) return true;
+  const PolledSocket::State state = socket_->Acquire();
+  if (state != PolledSocket::State::kClosed) return state == PolledSocket::State::kAcquired;
   if (!HasFailed()) context_.environment->CountEvent("net.connection_evicted");
   Fail({StatusCode::kUnavailable, "closed at the connection limit"});
   return false;
+}
+
+void Connection::ResumeSocket() {
+  if (AcquireSocket()) stream_->ReplaceDescriptor(socket_->Get());
+  ScheduleFlush();
 }
 
 void Connection::HandleEvents(uint32_t events) {
@@ -211,7 +217,7 @@ void Connection::Fail(Status status) {
 
 bool Connection::FailIfUnacknowledged() {
   ScheduleFlush();  // Releases the socket.
-  if (!HasUnacknowledgedPackets(socket_->Get())) return false;
+  if (!AcquireSocket() || !HasUnacknowledgedPackets(socket_->Get())) return false;
   context_.environment->CountEvent("net.unacknowledged_connection_closed");
   ResetOnClose(socket_->Get());
   Fail({StatusCode::kUnavailable, "the host does not acknowledge packets"});
@@ -232,7 +238,7 @@ Status Connection::GetFailure() const {
 
 void Connection::Close(bool should_run_callbacks) {
   ReclaimStream();
-  if (socket_->Acquire()) {
+  if (socket_->Acquire() == PolledSocket::State::kAcquired) {
     if (HasFailed() && !IsOutgoing()) {
       const ErrorFrameBody error{failure_.GetCode(), failure_.GetMessage()};
       const uint8_t flags = handshake_ && handshake_->IsTlsRequired() ? kTlsRequiredFlag : 0;

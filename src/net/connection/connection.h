@@ -62,8 +62,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
              std::optional<Address> server_address);
 
   // Protects the socket from the connection limit until the next Flush. Returns false if it is
-  // already closed.
+  // parked or closed.
   bool AcquireSocket();
+  // Requires that Close has not run.
+  PolledSocket& GetSocket() { return *socket_; }
+  // Call after ConnectionLimit::RestoreSockets.
+  void ResumeSocket();
   // Fails like SendQueue::EnqueueMessage.
   Status SendMessage(uint64_t call_id, const OutgoingMessage& message);
   // Ends both payloads of an outgoing call, and tells the server if one was unfinished.
@@ -85,7 +89,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Keeps the first `status`. A server sends it to the client before it closes the socket.
   void Fail(Status status);
-  // Returns whether it failed the connection for HasUnacknowledgedPackets. Requires AcquireSocket.
+  // Returns whether it failed the connection for HasUnacknowledgedPackets.
   bool FailIfUnacknowledged();
   // Releases the socket, the queues and the sinks.
   void Close(bool should_run_callbacks);

@@ -15,6 +15,8 @@ constexpr int kMaxTlsAcceptsPerEvent = 2;
 constexpr int kMaxAbandonedPerEvent = 256;
 constexpr Duration kCredentialReloadInterval = 1s;
 constexpr Duration kReceiveTimeRetention = 10min;
+// No event reports that the server of a parked connection has left the cluster.
+constexpr Duration kMaxParkedTime = 1h;
 
 }  // namespace
 
@@ -27,7 +29,26 @@ ConnectionTable::ConnectionTable(ConnectionContext& context, uint64_t max_buffer
 std::shared_ptr<Connection> ConnectionTable::FindConnection(const Route& route) {
   const auto entry = outgoing_connections_.find(route);
   if (entry == outgoing_connections_.end()) return nullptr;
-  return entry->second->AcquireSocket() && !entry->second->HasFailed() ? entry->second : nullptr;
+  entry->second->AcquireSocket();
+  return entry->second->HasFailed() ? nullptr : entry->second;
+}
+
+void ConnectionTable::UnparkConnection(std::shared_ptr<Connection> connection) {
+  connection->GetSocket().Reserve();
+  connection->ScheduleFlush();
+  unparked_connections_.push_back(std::move(connection));
+}
+
+void ConnectionTable::RestoreSockets() {
+  std::erase_if(unparked_connections_,
+                [](const auto& connection) { return connection->HasFailed(); });
+  std::vector<PolledSocket*> sockets;
+  sockets.reserve(unparked_connections_.size());
+  for (const auto& connection : unparked_connections_) sockets.push_back(&connection->GetSocket());
+  context_.connection_limit->RestoreSockets(sockets);
+  context_.environment->AddToCounter("net.connection_unparked", sockets.size());
+  for (const auto& connection : unparked_connections_) connection->ResumeSocket();
+  unparked_connections_.clear();
 }
 
 Result<std::shared_ptr<Connection>> ConnectionTable::OpenConnection(const Route& route) {
@@ -93,6 +114,7 @@ void ConnectionTable::HandleEvent(const epoll_event& event) {
 
 void ConnectionTable::FlushConnections() {
   while (!context_.flush_queue.empty()) {
+    if (!unparked_connections_.empty()) RestoreSockets();
     const std::shared_ptr<Connection> connection = std::move(context_.flush_queue.front());
     context_.flush_queue.pop_front();
     connection->Flush();
@@ -138,8 +160,14 @@ void ConnectionTable::EnforceMemoryLimit() {
 
 void ConnectionTable::CheckProgress() {
   if (context_.credentials.IsAuthenticationRequired()) RefreshCredentials();
-  for (const auto& connection : connections_) connection->CheckProgress();
-  const TimePoint cutoff = context_.environment->GetTime() - kReceiveTimeRetention;
+  const TimePoint now = context_.environment->GetTime();
+  for (const auto& connection : connections_) {
+    connection->CheckProgress();
+    const PolledSocket& socket = connection->GetSocket();
+    if (socket.IsParked() && now - socket.GetIdleStartTime() > kMaxParkedTime)
+      connection->Fail({StatusCode::kUnavailable, "unused"});
+  }
+  const TimePoint cutoff = now - kReceiveTimeRetention;
   absl::erase_if(last_receive_times_, [&](const auto& entry) { return entry.second < cutoff; });
 }
 
@@ -156,6 +184,7 @@ void ConnectionTable::CloseStalledOutgoingConnections() {
 
 void ConnectionTable::CloseAllConnections() {
   outgoing_connections_.clear();
+  unparked_connections_.clear();
   for (const auto& connection : std::exchange(connections_, {})) {
     connection->Close(/*should_run_callbacks=*/false);
   }

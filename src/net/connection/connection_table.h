@@ -24,10 +24,12 @@ class ConnectionTable {
   ConnectionTable(ConnectionContext& context, uint64_t max_buffered_bytes,
                   std::function<void(Connection&)> on_failure);
 
-  // Returns the open connection of `route` with its socket acquired, or null.
+  // Returns the open connection of `route`, or null. Its socket is acquired, reserved or parked.
   std::shared_ptr<Connection> FindConnection(const Route& route);
   // Returns false if the connection limit is reached and no connection is idle.
   bool AdmitConnection() { return context_.connection_limit->AdmitSocket(); }
+  // Makes the next flush give a parked connection its descriptor. Requires AdmitConnection.
+  void UnparkConnection(std::shared_ptr<Connection> connection);
   // Fails with kUnavailable.
   Result<std::shared_ptr<Connection>> OpenConnection(const Route& route);
   // Closes those that satisfy IsAbandoned unread. Fails like AcceptConnection.
@@ -51,6 +53,7 @@ class ConnectionTable {
   std::shared_ptr<Connection> AddConnection(FileDescriptor socket,
                                             std::optional<Address> server_address);
   void RemoveConnection(const std::shared_ptr<Connection>& connection);
+  void RestoreSockets();
   void EnforceMemoryLimit();
   // Reads the token files again if that was last done over a second ago.
   void RefreshCredentials();
@@ -60,6 +63,8 @@ class ConnectionTable {
   const std::function<void(Connection&)> on_failure_;
   absl::flat_hash_set<std::shared_ptr<Connection>> connections_;
   absl::flat_hash_map<Route, std::shared_ptr<Connection>> outgoing_connections_;
+  // Those with a reserved socket. The calls of an iteration share one wait for the DescriptorStore.
+  std::vector<std::shared_ptr<Connection>> unparked_connections_;
   // Of recently closed connections, so that reaching the limit does not make a node look silent.
   absl::flat_hash_map<Address, TimePoint> last_receive_times_;
   TimePoint credential_load_time_;

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 
 namespace stripecache {
 namespace {
@@ -27,14 +28,41 @@ bool ConnectionLimit::EvictIdleSocket() {
 void ConnectionLimit::AddSocket(PolledSocket* socket) {
   const std::lock_guard lock(mutex_);
   sockets_.push_back(socket);
+  if (socket->descriptor_) AdaptLimit(socket->Get());
+  EvictExcessSockets();
+}
+
+void ConnectionLimit::AdaptLimit(int new_descriptor) {
   // The kernel assigns the lowest free descriptor, so a high one shows that few remain.
-  const bool is_near_descriptor_limit = socket->Get() >= sysconf(_SC_OPEN_MAX) / 4 * 3;
+  const bool is_near_descriptor_limit = new_descriptor >= sysconf(_SC_OPEN_MAX) / 4 * 3;
   allowed_socket_count_ =
       std::min(max_socket_count_, is_near_descriptor_limit
                                       ? std::max(sockets_.size() / 8 * 7, kMinBusySocketCount)
                                       : allowed_socket_count_ + 1);
-  while (sockets_.size() > allowed_socket_count_ && EvictIdleSocketLocked()) {
+}
+
+void ConnectionLimit::EvictExcessSockets() {
+  // Parking is cheap, so only busy sockets use the whole limit.
+  const size_t max_count = std::min(allowed_socket_count_, max_socket_count_ / (can_park_ ? 2 : 1));
+  while (sockets_.size() > max_count && EvictIdleSocketLocked()) continue;
+}
+
+void ConnectionLimit::RestoreSockets(std::span<PolledSocket* const> sockets) {
+  std::vector<DescriptorStore::Slot> slots;
+  slots.reserve(sockets.size());
+  for (const PolledSocket* socket : sockets) slots.push_back(*socket->slot_);
+  std::vector<FileDescriptor> descriptors = store_.Duplicate(slots);
+  const std::lock_guard lock(mutex_);
+  int max_descriptor = 0;
+  for (size_t index = 0; index < sockets.size(); ++index) {
+    PolledSocket& socket = *sockets[index];
+    const bool is_restored = descriptors[index].IsValid();
+    max_descriptor = std::max(max_descriptor, is_restored ? descriptors[index].Get() : INT_MAX);
+    if (is_restored) socket.descriptor_.emplace(std::move(descriptors[index]));
+    socket.state_ = is_restored ? PolledSocket::State::kAcquired : PolledSocket::State::kClosed;
   }
+  AdaptLimit(max_descriptor);
+  EvictExcessSockets();
 }
 
 void ConnectionLimit::RemoveSocket(PolledSocket* socket) {
@@ -42,7 +70,8 @@ void ConnectionLimit::RemoveSocket(PolledSocket* socket) {
   std::erase(sockets_, socket);
 }
 
-// A scan costs less than the connect that causes it, and keeps the mutex off the path of calls.
+// A scan costs less than the system calls that follow it, and keeps the mutex off the path of
+// calls.
 bool ConnectionLimit::EvictIdleSocketLocked() {
   while (true) {
     PolledSocket* oldest = nullptr;
@@ -55,27 +84,39 @@ bool ConnectionLimit::EvictIdleSocketLocked() {
     }
     if (oldest == nullptr) return false;
     auto expected = PolledSocket::State::kIdle;
-    if (oldest->state_.compare_exchange_strong(expected, PolledSocket::State::kEvicted)) {
+    if (oldest->state_.compare_exchange_strong(expected, PolledSocket::State::kEvicting)) {
+      if (can_park_ && !oldest->slot_) oldest->slot_ = store_.Add(oldest->Get());
       oldest->CloseDescriptor();
       std::erase(sockets_, oldest);
+      oldest->state_ = oldest->slot_ ? PolledSocket::State::kParked : PolledSocket::State::kClosed;
       return true;
     }
   }
 }
 
 PolledSocket::PolledSocket(FileDescriptor socket, int epoll, ConnectionLimit* limit)
-    : descriptor_(std::move(socket)), epoll_(epoll), limit_(limit) {
+    : descriptor_(std::in_place, std::move(socket)), epoll_(epoll), limit_(limit) {
   if (limit_ != nullptr) limit_->AddSocket(this);
 }
 
 PolledSocket::~PolledSocket() {
   if (limit_ != nullptr) limit_->RemoveSocket(this);
-  if (state_ != State::kEvicted) CloseDescriptor();
+  if (descriptor_) CloseDescriptor();
+  if (limit_ != nullptr && slot_) limit_->store_.Remove(*slot_);
 }
 
-bool PolledSocket::Acquire() {
-  State expected = State::kIdle;
-  return state_ == State::kAcquired || state_.compare_exchange_strong(expected, State::kAcquired);
+PolledSocket::State PolledSocket::Acquire() {
+  State state = state_;
+  if (state == State::kIdle && state_.compare_exchange_strong(state, State::kAcquired))
+    return State::kAcquired;
+  if (state != State::kEvicting) return state;
+  const std::lock_guard lock(limit_->mutex_);  // The evicting thread holds it.
+  return state_;
+}
+
+void PolledSocket::Reserve() {
+  state_ = State::kReserved;
+  limit_->AddSocket(this);
 }
 
 void PolledSocket::MarkIdle() {
@@ -99,9 +140,10 @@ void PolledSocket::RecordEvent() {
 }
 
 void PolledSocket::CloseDescriptor() {
-  // close() alone leaves the socket in the set while a starting child process has a duplicate.
+  // close() alone leaves the socket in the set while the store or a child process has a duplicate.
   epoll_ctl(epoll_, EPOLL_CTL_DEL, Get(), nullptr);
-  descriptor_.Close();
+  watched_events_ = 0;
+  descriptor_.reset();
 }
 
 }  // namespace stripecache

@@ -32,8 +32,12 @@ void CallTable::SendNotice(const Address& address, const OutgoingMessage& notice
 Result<std::shared_ptr<Connection>> CallTable::GetConnection(const Route& route, bool& is_reused) {
   std::shared_ptr<Connection> connection = connections_.FindConnection(route);
   is_reused = connection != nullptr;
-  if (is_reused || !waiting_calls_.empty() || !connections_.AdmitConnection()) return connection;
-  return connections_.OpenConnection(route);
+  if (is_reused && !connection->GetSocket().IsParked()) return connection;
+  if (!waiting_calls_.empty() || !connections_.AdmitConnection())
+    return std::shared_ptr<Connection>();
+  if (!is_reused) return connections_.OpenConnection(route);
+  connections_.UnparkConnection(connection);
+  return connection;
 }
 
 void CallTable::SendRequest(uint64_t id, Call& call, const Address& address) {

@@ -35,7 +35,7 @@ class CallTable {
     Handle failure_timer;
   };
 
-  // Returns null if a new connection has to wait for the connection limit.
+  // Returns null if a new or parked connection has to wait for the connection limit.
   Result<std::shared_ptr<Connection>> GetConnection(const Route& route, bool& is_reused);
   void SendRequest(uint64_t id, Call& call, const Address& address);
   void SendWaitingRequests();

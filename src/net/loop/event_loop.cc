@@ -443,7 +443,11 @@ size_t GetDefaultMaxConnectionCount() {
 }
 
 std::shared_ptr<ConnectionLimit> CreateConnectionLimit(size_t max_connection_count) {
-  return std::make_shared<ConnectionLimit>(max_connection_count);
+  return std::make_shared<ConnectionLimit>(max_connection_count, /*can_park=*/false);
+}
+
+std::shared_ptr<ConnectionLimit> CreateDescriptorLimit(size_t max_descriptor_count) {
+  return std::make_shared<ConnectionLimit>(max_descriptor_count, /*can_park=*/true);
 }
 
 Result<std::unique_ptr<EventLoop>> EventLoop::Create(EventLoopOptions options) {

@@ -172,8 +172,12 @@ TEST_F(EventLoopTest, ConnectionLimitClosesTheLeastRecentlyUsedConnectionOfAnoth
   EXPECT_EQ(GetCounter(*loops[1], "net.connection_opened"), 2);
 }
 
-TEST_F(EventLoopTest, ThreadsThatShareAConnectionLimitLoseNoCall) {
-  const EventLoopOptions options{.connection_limit = CreateConnectionLimit(1)};
+class SharedLimitTest : public LoopbackTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(CanPark, SharedLimitTest, testing::Bool());
+
+TEST_P(SharedLimitTest, ThreadsLoseNoCall) {
+  const EventLoopOptions options{.connection_limit = GetParam() ? CreateDescriptorLimit(2)
+                                                                : CreateConnectionLimit(1)};
   int finished_count = 0;
   std::vector<std::jthread> threads(4);
   for (std::jthread& thread : threads) {
@@ -184,6 +188,9 @@ TEST_F(EventLoopTest, ThreadsThatShareAConnectionLimitLoseNoCall) {
         loop->RunUntil([&] { return call->status.has_value(); });
         EXPECT_THAT(*call->status, IsOk());
         std::this_thread::yield();
+      }
+      if (GetParam()) {
+        EXPECT_EQ(GetCounter(*loop, "net.connection_opened"), 1);
       }
       server->Post([&] { ++finished_count; });
     });
