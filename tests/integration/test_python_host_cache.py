@@ -1,6 +1,7 @@
 """The host cache with real processes. src/client/host_cache has the tests of its protocol."""
 
 import asyncio
+import hashlib
 import mmap
 import os
 import pickle
@@ -252,6 +253,20 @@ def test_process_without_free_descriptors_bypasses_the_cache(cache, start_worker
     assert value.endswith(expected)
     assert [worker.run_code("cache.get('array')") for _ in range(3)] == 3 * [value]
     assert worker.run_code("count('host_cache.bypass')") > 0
+
+
+@pytest.mark.parametrize("free_count", [2, 6, 10])
+def test_first_get_with_few_free_descriptors_bypasses_the_cache(cache, start_worker, free_count):
+    value = os.urandom(SIZE)
+    cache.set("value", value)
+    worker = start_worker()
+    digests = worker.run_code(
+        f"limit = len(os.listdir('/proc/self/fd')) - 1 + {free_count}",
+        "resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))",
+        "{digest(cache.get('value')) for _ in range(3)}",
+    )
+    assert digests == {hashlib.sha256(value).digest()}
+    assert "stripecache-host-cache" not in Path(f"/proc/{worker.pid}/maps").read_text()
 
 
 def test_nodes_decide_who_reads_a_cached_value(teams, start_worker):

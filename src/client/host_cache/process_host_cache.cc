@@ -1,9 +1,11 @@
 #include "client/host_cache/process_host_cache.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <climits>
 #include <condition_variable>
 #include <cstdlib>
 #include <map>
@@ -29,7 +31,22 @@ constexpr Duration kSweepInterval = 2s;
 // A lack of descriptors or threads may pass.
 constexpr Duration kAttachRetryInterval = 10s;
 
+// The kernel assigns the lowest free descriptor, so it suffices to look at the highest ones. Unlike
+// opening them, that cannot make another thread's open fail.
+bool HasSpareDescriptors() {
+  constexpr int kExaminedCount = 64;
+  // Two for the cache, and one for each old and new member of a group.
+  constexpr int kMinSpareCount = 34;
+  const auto limit = static_cast<int>(std::min<int64_t>(sysconf(_SC_OPEN_MAX), INT_MAX));
+  int spare_count = 0;
+  for (int descriptor = std::max(limit - kExaminedCount, 0); descriptor < limit; ++descriptor)
+    spare_count += fcntl(descriptor, F_GETFD) < 0 ? 1 : 0;
+  return spare_count >= kMinSpareCount;
+}
+
 Result<std::shared_ptr<HostMemory>> AttachMemory() {
+  if (!HasSpareDescriptors())
+    return Status(StatusCode::kSystemError, "the connections need the remaining descriptors");
   // A process with few addresses needs them for its buffers and threads.
   RETURN_IF_ERROR(CheckAddressSpace(kGiB));
   const std::optional<std::string> link_name = GetLinkName();

@@ -15,6 +15,8 @@ constexpr int kMaxTlsAcceptsPerEvent = 2;
 constexpr int kMaxAbandonedPerEvent = 256;
 constexpr Duration kCredentialReloadInterval = 1s;
 constexpr Duration kReceiveTimeRetention = 10min;
+// After this long without a free descriptor, calls fail with an error that names the cause.
+constexpr Duration kMaxDescriptorWaitTime = 250ms;
 // No event reports that the server of a parked connection has left the cluster.
 constexpr Duration kMaxParkedTime = 1h;
 
@@ -59,6 +61,13 @@ Result<std::shared_ptr<Connection>> ConnectionTable::OpenConnection(const Route&
   if (socket.GetCode() == StatusCode::kSystemError &&
       context_.connection_limit->EvictIdleSocket()) {
     socket = StartConnection(address);
+  }
+  if (socket.GetCode() != StatusCode::kSystemError) {
+    descriptor_deadline_.reset();
+  } else if (context_.connection_limit->HasSockets()) {
+    const TimePoint now = context_.environment->GetTime();
+    if (!descriptor_deadline_) descriptor_deadline_ = now + kMaxDescriptorWaitTime;
+    if (now < *descriptor_deadline_) return std::shared_ptr<Connection>();
   }
   if (!socket.IsOk()) {
     return MakeError(StatusCode::kUnavailable, "connection to {}: {}", FormatAddress(address),

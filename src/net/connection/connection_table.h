@@ -7,6 +7,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -30,7 +31,8 @@ class ConnectionTable {
   bool AdmitConnection() { return context_.connection_limit->AdmitSocket(); }
   // Makes the next flush give a parked connection its descriptor. Requires AdmitConnection.
   void UnparkConnection(std::shared_ptr<Connection> connection);
-  // Fails with kUnavailable.
+  // Returns null if the call should wait for the descriptor of a busy connection. Fails with
+  // kUnavailable.
   Result<std::shared_ptr<Connection>> OpenConnection(const Route& route);
   // Closes those that satisfy IsAbandoned unread. Fails like AcceptConnection.
   Status AcceptConnections(int listener, Duration min_abandoned_time);
@@ -67,6 +69,7 @@ class ConnectionTable {
   std::vector<std::shared_ptr<Connection>> unparked_connections_;
   // Of recently closed connections, so that reaching the limit does not make a node look silent.
   absl::flat_hash_map<Address, TimePoint> last_receive_times_;
+  std::optional<TimePoint> descriptor_deadline_;  // Set while no socket can be created.
   TimePoint credential_load_time_;
   std::string credential_error_;
 };

@@ -20,6 +20,11 @@ bool ConnectionLimit::AdmitSocket() {
          EvictIdleSocketLocked();
 }
 
+bool ConnectionLimit::HasSockets() {
+  const std::lock_guard lock(mutex_);
+  return !sockets_.empty();
+}
+
 bool ConnectionLimit::EvictIdleSocket() {
   const std::lock_guard lock(mutex_);
   return EvictIdleSocketLocked();

@@ -28,6 +28,7 @@ class ConnectionLimit {
   bool EvictIdleSocket();
   // Returns whether another socket may have a descriptor, and evicts one if that is necessary.
   bool AdmitSocket();
+  bool HasSockets();
   // Acquires those of the reserved `sockets` that get a descriptor, and closes the others.
   void RestoreSockets(std::span<PolledSocket* const> sockets);
 
