@@ -203,6 +203,7 @@ template Result<EmptyReply> AdminClient::CallLeader(const RevokeTokenRequest&);
 template Result<EmptyReply> AdminClient::CallLeader(const ChangeNamespaceRequest&);
 template Result<EmptyReply> AdminClient::CallLeader(const DrainRequest&);
 template Result<EmptyReply> AdminClient::CallLeader(const DeclareDeadRequest&);
+template Result<EmptyReply> AdminClient::CallLeader(const EnableZonesRequest&);
 template Result<EmptyReply> AdminClient::CallLeader(const RaiseFeatureLevelRequest&);
 
 }  // namespace stripecache

@@ -187,7 +187,7 @@ std::vector<NodeReport> ListNodes(const ClusterObservation& observation) {
 }
 
 // Counts the slots of each node and the groups that are changing or unavailable, and decides which
-// nodes are safe to stop.
+// nodes are safe to stop and which failures the cluster survives.
 void AnalyzeGroups(const ClusterObservation& observation, ClusterReport& report) {
   std::set<IncarnationId> reachable;
   absl::flat_hash_map<std::pair<GroupIndex, IncarnationId>, Epoch> voter_epochs;
@@ -203,11 +203,12 @@ void AnalyzeGroups(const ClusterObservation& observation, ClusterReport& report)
   std::map<IncarnationId, NodeStatus> counts;
   std::set<IncarnationId> needed_for_quorum;
   std::set<Address> holder_addresses;
+  const auto has_vote = [&](const GroupConfiguration& group, IncarnationId id) {
+    const auto entry = voter_epochs.find({group.group, id});
+    return entry != voter_epochs.end() && entry->second >= FindSlot(group, id)->join_epoch;
+  };
   for (const GroupConfiguration& group : observation.map.groups) {
-    const auto can_vote = [&](IncarnationId id) {
-      const auto entry = voter_epochs.find({group.group, id});
-      return entry != voter_epochs.end() && entry->second >= FindSlot(group, id)->join_epoch;
-    };
+    const auto can_vote = [&](IncarnationId id) { return has_vote(group, id); };
     const auto has_quorum_without = [&](IncarnationId excluded) {
       return HasQuorum(group, [&](IncarnationId id) { return id != excluded && can_vote(id); });
     };
@@ -246,6 +247,7 @@ void AnalyzeGroups(const ClusterObservation& observation, ClusterReport& report)
            });
   });
   const bool can_lose_any_chunk = report.redundancy.ValidateChunkLoss().IsOk();
+  std::vector<ToleranceNode> tolerance_nodes;
   for (NodeReport& entry : report.nodes) {
     const IncarnationId incarnation = entry.node.member.incarnation;
     // The leader's counts, which `entry` has so far, include the changes that are not published.
@@ -258,7 +260,10 @@ void AnalyzeGroups(const ClusterObservation& observation, ClusterReport& report)
     entry.chunk_source_count = counts[incarnation].chunk_source_count;
     entry.is_safe_to_stop =
         !entry.may_hold_data || (can_lose_any_chunk && !needed_for_quorum.contains(incarnation));
+    tolerance_nodes.push_back({entry.node, entry.statistics.has_value(), entry.slot_count > 0});
   }
+  report.tolerance =
+      ComputeFailureTolerance(observation.map, tolerance_nodes, report.redundancy, has_vote);
 }
 
 // Returns an empty string unless there are `required_rack_count` racks, and their sizes differ.
@@ -362,6 +367,10 @@ std::vector<std::string> ListWarnings(const ClusterObservation& observation,
     warnings.emplace_back(
         "some objects have fewer than k reachable chunks, and miss unless unreachable nodes "
         "return");
+  }
+  if (std::string risk = DescribeZoneRisk(report.tolerance, report.parameters, report.redundancy);
+      !risk.empty()) {
+    warnings.push_back(std::move(risk));
   }
   if (!observation.leader_status) {
     warnings.emplace_back(

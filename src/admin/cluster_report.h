@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "admin/admin_client.h"
+#include "admin/failure_tolerance.h"
 #include "protocol/daemon_messages.h"
 #include "protocol/maintenance_messages.h"
 #include "protocol/reload_messages.h"
@@ -49,6 +50,7 @@ struct ClusterReport {
   std::vector<NodeReport> nodes;          // Sorted by id, with numbers in numeric order.
   ObjectTotals objects;
   RedundancySummary redundancy;
+  FailureTolerance tolerance;
   uint32_t unavailable_group_count = 0;  // Without a quorum among the nodes that answered.
   uint32_t changing_group_count = 0;
   uint32_t pending_move_count = 0;
@@ -59,7 +61,9 @@ struct ClusterReport {
   std::map<Release, Duration> client_idle_times;
   std::vector<std::string> warnings;
 
-  bool IsRebalancing() const { return changing_group_count > 0 || pending_move_count > 0; }
+  bool IsRebalancing() const {
+    return changing_group_count > 0 || pending_move_count > 0 || redundancy.IsRestoringZoneLimit();
+  }
   // Whether a controller leads, every object has all its chunks, and no change is in progress.
   bool IsHealthy() const;
 };

@@ -7,14 +7,19 @@
 
 namespace stripecache {
 
-Result<std::vector<std::string>> ListNodesOfRack(const ClusterStatus& status,
-                                                 std::string_view rack) {
+Result<std::vector<std::string>> ListNodesOfDomain(const ClusterStatus& status,
+                                                   const FailureDomain& domain) {
   std::vector<std::string> node_ids;
   for (const NodeStatus& entry : status.nodes) {
-    if (entry.node.rack == rack) node_ids.push_back(entry.node.node_id);
+    if ((domain.rack.empty() || entry.node.rack == domain.rack) &&
+        (domain.zone.empty() || entry.node.zone == domain.zone)) {
+      node_ids.push_back(entry.node.node_id);
+    }
   }
   if (!node_ids.empty()) return node_ids;
-  return MakeError(StatusCode::kInvalidArgument, "no node is in rack {}", QuoteText(rack));
+  return MakeError(StatusCode::kInvalidArgument, "no node is{}{}",
+                   domain.rack.empty() ? "" : " in rack " + QuoteText(domain.rack),
+                   domain.zone.empty() ? "" : " in zone " + QuoteText(domain.zone));
 }
 
 Result<bool> IsDrainComplete(const ClusterReport& report,

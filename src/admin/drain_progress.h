@@ -10,10 +10,18 @@
 
 namespace stripecache {
 
-// Returns the ids of the nodes in `rack`, including the dead ones, which may restart with their
+// A rack, a zone, or with both names the part of a rack in a zone.
+struct FailureDomain {
+  std::string rack;
+  std::string zone;
+
+  bool IsSpecified() const { return !rack.empty() || !zone.empty(); }
+};
+
+// Returns the ids of the nodes in `domain`, including the dead ones, which may restart with their
 // memory. Fails with kInvalidArgument if it has none.
-Result<std::vector<std::string>> ListNodesOfRack(const ClusterStatus& status,
-                                                 std::string_view rack);
+Result<std::vector<std::string>> ListNodesOfDomain(const ClusterStatus& status,
+                                                   const FailureDomain& domain);
 
 // Returns whether none of `node_ids` holds data. Fails with kRefused if one is not listed as
 // draining, if its drain is suspended, or if it is dead and lost objects may need its chunks.

@@ -121,7 +121,7 @@ TEST(DrainProgressTest, RackIncludesItsDeadNodes) {
   const ClusterStatus status{.nodes = {{{"dead", {}, "rack", 1, NodeState::kDead}},
                                        {{"other", {}, "other-rack"}},
                                        {{"up", {}, "rack"}}}};
-  EXPECT_EQ(*ListNodesOfRack(status, "rack"), (std::vector<std::string>{"dead", "up"}));
+  EXPECT_EQ(*ListNodesOfDomain(status, {.rack = "rack"}), (std::vector<std::string>{"dead", "up"}));
 }
 
 TEST(DrainProgressTest, EstimatesTheTimeOnceBytesHaveMoved) {

@@ -36,6 +36,11 @@ std::string FormatNodeTable(const ClusterReport& report) {
                     std::to_string(entry.slot_count),
                     entry.may_hold_data ? stop_advice : "yes, holds no data"});
   }
+  constexpr size_t kZoneColumn = 2;
+  for (size_t row = 0; row < rows.size() && !report.tolerance.zones.empty(); ++row) {
+    const std::string zone = row == 0 ? "ZONE" : EscapeText(report.nodes[row - 1].node.zone);
+    rows[row].insert(rows[row].begin() + kZoneColumn, zone.empty() ? "-" : zone);
+  }
   return FormatTable(rows);
 }
 
@@ -71,6 +76,49 @@ std::string DescribeRedundancy(const RedundancySummary& redundancy) {
   if (*redundancy.min_redundancy < 0) return text + "; some objects have too few reachable chunks";
   return text +
          fmt::format("; every object can lose {} more of its chunks", *redundancy.min_redundancy);
+}
+
+double GetCodedSizeFactor(const ClusterReport& report) {
+  return 1 + static_cast<double>(report.parameters.parity_chunk_count) /
+                 std::max(1, report.tolerance.data_chunk_count);
+}
+
+std::string DescribeSurvivedFailures(const FailureTolerance& tolerance) {
+  if (!tolerance.survived) return "unknown";
+  const auto format_count = [](int count, std::string_view noun) {
+    return count == 0 ? fmt::format("no {}", noun)
+                      : fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+  };
+  return fmt::format("the loss of {}, {}, {}{}",
+                     format_count(tolerance.survived->node_count, "node"),
+                     format_count(tolerance.survived->rack_count, "rack"),
+                     format_count(tolerance.survived->zone_count, "zone"),
+                     tolerance.zones.empty() ? " (no node has --zone)" : "");
+}
+
+std::string DescribeCost(const ClusterReport& report) {
+  const FailureTolerance& tolerance = report.tolerance;
+  std::string text = fmt::format("{:.3g}x coded size for large values (k={}{})",
+                                 GetCodedSizeFactor(report), tolerance.data_chunk_count,
+                                 tolerance.are_zones_enabled ? ", placed by zone" : "");
+  if (const double percent = 100 * (1 - tolerance.usable_memory_fraction); percent >= 1)
+    text += fmt::format("; uneven zones leave {:.0f}% of the memory unused", percent);
+  return text;
+}
+
+Json FormatFailureTolerance(const ClusterReport& report) {
+  const FailureTolerance& tolerance = report.tolerance;
+  const auto format_count = [&](int SurvivedFailures::*count) {
+    return tolerance.survived ? Json(*tolerance.survived.*count) : Json();
+  };
+  return {{"nodes", format_count(&SurvivedFailures::node_count)},
+          {"racks", format_count(&SurvivedFailures::rack_count)},
+          {"zones", format_count(&SurvivedFailures::zone_count)},
+          {"zones_enabled", tolerance.are_zones_enabled},
+          {"zone_dependent_object_count", report.redundancy.zone_dependent_object_count},
+          {"k", tolerance.data_chunk_count},
+          {"coded_size_factor", GetCodedSizeFactor(report)},
+          {"usable_memory_fraction", tolerance.usable_memory_fraction}};
 }
 
 std::string DescribeRebalancing(const ClusterReport& report) {
@@ -133,6 +181,7 @@ std::string FormatReportAsJson(const ClusterReport& report) {
       {"lost_object_count", redundancy.lost_object_count},
       {"min_redundancy", redundancy.min_redundancy ? Json(*redundancy.min_redundancy) : Json()},
       {"repair_backlog_bytes", redundancy.repair_backlog_bytes},
+      {"failure_tolerance", FormatFailureTolerance(report)},
       {"rebalancing", report.IsRebalancing()},
       {"changing_group_count", report.changing_group_count},
       {"pending_move_count", report.pending_move_count},
@@ -156,6 +205,7 @@ std::string FormatReportAsJson(const ClusterReport& report) {
          {"problem", entry.problem ? Json(GetNodeProblemName(*entry.problem)) : Json()},
          {"address", FormatAddress(entry.node.member.address)},
          {"rack", entry.node.rack},
+         {"zone", entry.node.zone.empty() ? Json() : Json(entry.node.zone)},
          {"memory_bytes", entry.node.memory_bytes},
          {"resident_bytes", statistics.resident_bytes},
          {"used_bytes", statistics.used_bytes},
@@ -189,6 +239,8 @@ std::string FormatReportAsText(const ClusterReport& report) {
        fmt::format("{} used of {}", FormatSize(SumStatistic(report, &NodeStatistics::used_bytes)),
                    FormatSize(SumStatistic(report, &NodeStatistics::memory_bytes)))},
       {"redundancy", DescribeRedundancy(report.redundancy)},
+      {"survives", DescribeSurvivedFailures(report.tolerance)},
+      {"cost", DescribeCost(report)},
       {"rebalancing", DescribeRebalancing(report)}};
   std::string text = FormatNodeTable(report) + "\n" + FormatTable(summary);
   for (const std::string& warning : report.warnings) text += fmt::format("warning: {}\n", warning);

@@ -68,6 +68,11 @@ std::string FindRegression(const ClusterObservation& initial, const ClusterObser
     return fmt::format("min_redundancy has fallen from {} to {}", GetMinRedundancy(initial),
                        GetMinRedundancy(current));
   }
+  if (current.redundancy.IsRestoringZoneLimit() &&
+      initial.redundancy.zone_dependent_object_count == 0) {
+    return fmt::format("{} objects would not survive the loss of a zone",
+                       current.redundancy.zone_dependent_object_count);
+  }
   return "";
 }
 
@@ -128,6 +133,7 @@ std::vector<NodeInfo> SelectReloadStage(const ClusterObservation& observation,
         (rack_sizes[node.rack] > 1 || rack_sizes[stage.front().rack] > 1)) {
       continue;
     }
+    if (!stage.empty() && node.zone != stage.front().zone) continue;
     const std::set<size_t>& groups = held_groups[node.member.address];
     if (std::ranges::any_of(groups, [&](size_t group) { return budgets[group] < 1; })) continue;
     for (const size_t group : groups) --budgets[group];

@@ -11,9 +11,9 @@
 
 namespace stripecache {
 
-// Returns nodes of one rack that can all fail without making an object unreadable, or none if no
-// node of `candidates` can. Nodes that are alone in their racks count as one rack. With m = 0 no
-// failure is safe, so the result has one node.
+// Returns nodes of one rack and zone that can all fail without making an object unreadable, or none
+// if no node of `candidates` can. Nodes that are alone in their racks count as one rack. With m = 0
+// no failure is safe, so the result has one node.
 std::vector<NodeInfo> SelectReloadStage(const ClusterObservation& observation,
                                         std::span<const NodeInfo> candidates);
 

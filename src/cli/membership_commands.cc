@@ -1,4 +1,4 @@
-// The subcommands that remove nodes: drain, declare-dead and shutdown.
+// The subcommands that change the placement: drain, declare-dead, enable-zones and shutdown.
 
 #include <algorithm>
 #include <thread>
@@ -20,7 +20,7 @@ constexpr Duration kRecoveryTimeout = 5s;
 struct MembershipArguments {
   ClientOptions client_options;
   std::vector<std::string> node_ids;
-  std::string rack;
+  FailureDomain domain;
   bool should_wait = false;
   bool is_cancellation = false;
   bool discards_data = false;
@@ -38,17 +38,17 @@ uint64_t CountUndrainedGroups(const ClusterStatus& status,
   return group_count;
 }
 
-// A node that joins `rack` meanwhile counts as one of `node_ids`.
+// A node that joins `domain` meanwhile counts as one of `node_ids`.
 Status WaitUntilDrained(AdminClient& client, std::vector<std::string> node_ids,
-                        const std::string& rack) {
+                        const FailureDomain& domain) {
   DrainProgress progress;
   std::set<std::string> empty_dead_ids;
   std::optional<TimePoint> refusal_time;
   for (TimePoint next_progress_time;; std::this_thread::sleep_for(kPollInterval)) {
     ASSIGN_OR_RETURN(const ClusterStatus status, client.CallLeader(GetClusterStatusRequest()));
     if (!status.is_formed) continue;
-    if (const auto rack_ids = ListNodesOfRack(status, rack); !rack.empty() && rack_ids.IsOk()) {
-      std::ranges::copy_if(*rack_ids, std::back_inserter(node_ids), [&](const std::string& id) {
+    if (const auto ids = ListNodesOfDomain(status, domain); domain.IsSpecified() && ids.IsOk()) {
+      std::ranges::copy_if(*ids, std::back_inserter(node_ids), [&](const std::string& id) {
         return std::ranges::count(node_ids, id) == 0;
       });
     }
@@ -78,19 +78,30 @@ Status WaitUntilDrained(AdminClient& client, std::vector<std::string> node_ids,
   }
 }
 
-Status DrainNodes(const MembershipArguments& arguments) {
-  if (arguments.node_ids.empty() == arguments.rack.empty()) {
-    return {StatusCode::kInvalidArgument, "either NODE_ID or --rack is required"};
-  }
+Result<AdminClient> CreateClient(const MembershipArguments& arguments) {
   RETURN_IF_ERROR(RequireAddress(arguments.client_options));
-  ASSIGN_OR_RETURN(AdminClient client, AdminClient::Create(arguments.client_options));
-  DrainRequest request{arguments.node_ids, arguments.is_cancellation};
-  if (!arguments.rack.empty()) {
-    ASSIGN_OR_RETURN(const ClusterStatus status, client.CallLeader(GetClusterStatusRequest()));
-    ASSIGN_OR_RETURN(request.node_ids, ListNodesOfRack(status, arguments.rack));
-  }
+  return AdminClient::Create(arguments.client_options);
+}
+
+Status ValidateSelection(const MembershipArguments& arguments) {
+  if (arguments.node_ids.empty() == arguments.domain.IsSpecified()) return {};
+  return {StatusCode::kInvalidArgument, "either NODE_ID or --rack or --zone is required"};
+}
+
+Result<std::vector<std::string>> SelectNodes(AdminClient& client,
+                                             const MembershipArguments& arguments) {
+  if (!arguments.domain.IsSpecified()) return arguments.node_ids;
+  ASSIGN_OR_RETURN(const ClusterStatus status, client.CallLeader(GetClusterStatusRequest()));
+  return ListNodesOfDomain(status, arguments.domain);
+}
+
+Status DrainNodes(const MembershipArguments& arguments) {
+  RETURN_IF_ERROR(ValidateSelection(arguments));
+  ASSIGN_OR_RETURN(AdminClient client, CreateClient(arguments));
+  DrainRequest request{.is_cancellation = arguments.is_cancellation};
+  ASSIGN_OR_RETURN(request.node_ids, SelectNodes(client, arguments));
   RETURN_IF_ERROR(client.CallLeader(request).GetStatus());
-  if (arguments.should_wait) return WaitUntilDrained(client, request.node_ids, arguments.rack);
+  if (arguments.should_wait) return WaitUntilDrained(client, request.node_ids, arguments.domain);
   return WriteConfirmation(
       arguments.is_cancellation
           ? "The drain is cancelled.\n"
@@ -98,9 +109,24 @@ Status DrainNodes(const MembershipArguments& arguments) {
 }
 
 Status DeclareNodesDead(const MembershipArguments& arguments) {
-  RETURN_IF_ERROR(RequireAddress(arguments.client_options));
-  ASSIGN_OR_RETURN(AdminClient client, AdminClient::Create(arguments.client_options));
-  return client.CallLeader(DeclareDeadRequest{arguments.node_ids}).GetStatus();
+  RETURN_IF_ERROR(ValidateSelection(arguments));
+  ASSIGN_OR_RETURN(AdminClient client, CreateClient(arguments));
+  DeclareDeadRequest request;
+  ASSIGN_OR_RETURN(request.node_ids, SelectNodes(client, arguments));
+  return client.CallLeader(request).GetStatus();
+}
+
+Status EnableZones(const MembershipArguments& arguments) {
+  ASSIGN_OR_RETURN(AdminClient client, CreateClient(arguments));
+  RETURN_IF_ERROR(client.CallLeader(EnableZonesRequest()).GetStatus());
+  return WriteConfirmation(
+      "Stripes are now placed by zone; `stripecache status` shows when a zone may fail.\n");
+}
+
+void AddSelectionOptions(Command& command, MembershipArguments& arguments) {
+  command.AddOption("NODE_ID", &arguments.node_ids, "As shown by `status`");
+  command.AddOption("--rack", &arguments.domain.rack, "Select all nodes of this rack");
+  command.AddOption("--zone", &arguments.domain.zone, "Select all nodes of this zone");
 }
 
 Status ShutDownCluster(const MembershipArguments& arguments) {
@@ -108,8 +134,7 @@ Status ShutDownCluster(const MembershipArguments& arguments) {
     return {StatusCode::kInvalidArgument,
             "shutdown discards every object of the cluster; pass --discard-data to confirm"};
   }
-  RETURN_IF_ERROR(RequireAddress(arguments.client_options));
-  ASSIGN_OR_RETURN(AdminClient client, AdminClient::Create(arguments.client_options));
+  ASSIGN_OR_RETURN(AdminClient client, CreateClient(arguments));
   ASSIGN_OR_RETURN(const size_t count, ShutDownNodes(client, arguments.client_options.timeout));
   return WriteConfirmation(fmt::format("Stopped {} nodes.\n", count));
 }
@@ -120,8 +145,7 @@ void AddMembershipCommands(Command& program) {
   const auto arguments = std::make_shared<MembershipArguments>();
 
   Command drain = program.AddSubcommand("drain", "Move all data off nodes");
-  drain.AddOption("NODE_ID", &arguments->node_ids, "As shown by `status`");
-  drain.AddOption("--rack", &arguments->rack, "Select all nodes of this rack");
+  AddSelectionOptions(drain, *arguments);
   drain.AddClientOptions(&arguments->client_options);
   drain.AddFlag("--wait", &arguments->should_wait, "Return when the nodes hold no data")
       .ExcludeOption(
@@ -130,9 +154,14 @@ void AddMembershipCommands(Command& program) {
 
   Command declare_dead = program.AddSubcommand(
       "declare-dead", "Assert that the processes of nodes have ended permanently");
-  declare_dead.AddOption("NODE_ID", &arguments->node_ids, "As shown by `status`").SetRequired();
+  AddSelectionOptions(declare_dead, *arguments);
   declare_dead.AddClientOptions(&arguments->client_options);
   declare_dead.SetAction([arguments] { return DeclareNodesDead(*arguments); });
+
+  Command enable_zones = program.AddSubcommand(
+      "enable-zones", "Make a cluster that was formed without zones survive the loss of one");
+  enable_zones.AddClientOptions(&arguments->client_options);
+  enable_zones.SetAction([arguments] { return EnableZones(*arguments); });
 
   Command shutdown = program.AddSubcommand("shutdown", "Stop every node at once, without a drain");
   shutdown.AddFlag("--discard-data", &arguments->discards_data, "Confirm the loss of every object");

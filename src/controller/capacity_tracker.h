@@ -24,6 +24,8 @@ class CapacityTracker {
 
   CapacityState GetState(const NodeInfo& node) const;
   bool IsBelowShare(IncarnationId incarnation) const;
+  // Whether the node is not expected to return.
+  bool IsRemoved(const RegisteredNode& node) const;
 
  private:
   struct NodeLoad {
@@ -37,7 +39,6 @@ class CapacityTracker {
     bool is_chunk_source = false;
   };
 
-  bool IsRemoved(const RegisteredNode& node) const;
   // Returns whether a node has less memory than it reported earlier, or than its contents need.
   bool DetectLoweredMemory();
   // Sets removed_nodes_ and has_shrunk_. Requires: the slot counts in loads_ are current.

@@ -68,6 +68,7 @@ ChangeScheduler::ChangeScheduler(Environment& environment, const ControllerOptio
       parameters_(parameters),
       registry_(registry),
       drivers_(drivers),
+      is_layout_outdated_(parameters.group_count),
       slot_bytes_(parameters.group_count),
       plan_(parameters.group_count) {}
 
@@ -97,16 +98,18 @@ Status ChangeScheduler::ValidateDrain(const std::vector<std::string>& node_ids) 
                      "the drain would leave {} nodes, but stored stripes have {} chunks",
                      remaining_count, stripe_chunk_count);
   }
-  return {};
+  return node_ids.empty() ? Status() : zones_.ValidateDrain(node_ids);
 }
 
-PlannerInput ChangeScheduler::BuildPlannerInput() const {
+PlannerInput ChangeScheduler::BuildPlannerInput() {
   // Failures can make an accepted drain impossible. It then waits until nodes are added.
   const bool can_drain = ValidateDrain().IsOk();
   PlannerInput input{.rack_slot_limit = parameters_.parity_chunk_count};
+  std::vector<bool> counted_nodes;
   for (const RegisteredNode& node : registry_.GetNodes()) {
     PlannerNode& planned = input.nodes.emplace_back(
         PlannerNode{node.info.member, node.info.rack, node.info.memory_bytes});
+    planned.zone = node.info.zone;
     // The former slots of a node that has its share would only cause new plans.
     if (capacity_.IsBelowShare(node.GetIncarnation())) {
       absl::c_copy_if(node.last_report.memory.former_slots,
@@ -145,12 +148,14 @@ PlannerInput ChangeScheduler::BuildPlannerInput() const {
     }
     if (can_drain && !node.CanJoinGroups())
       planned.aborted_groups = ListJoiningGroups(drivers_, node.GetIncarnation());
+    counted_nodes.push_back(counts_toward_slots);
     input.slot_count += counts_toward_slots;
     input.growth_slot_count += counts_toward_slots || keeps_unusable_slots;
   }
   input.growth_slot_count = std::min<size_t>(input.growth_slot_count, options_.max_slot_count);
   input.slot_count = std::max(std::min<size_t>(input.slot_count, options_.max_slot_count),
                               GetMinSlotCount(parameters_));
+  zones_.UpdatePolicy(counted_nodes, environment_.GetTime(), input);
   return input;
 }
 
@@ -187,6 +192,10 @@ void ChangeScheduler::AddReportedSizes(PlannerInput& input) {
 
 void ChangeScheduler::UpdatePlan() {
   const TimePoint now = environment_.GetTime();
+  if (!planned_input_) {
+    for (const GroupDriver& driver : drivers_)
+      zones_.ObserveConfiguration(driver.GetConfiguration());
+  }
   PlannerInput input = BuildPlannerInput();
   const bool has_input_changed = input != planned_input_;
   if (has_input_changed) {
@@ -212,8 +221,11 @@ void ChangeScheduler::UpdatePlan() {
   }
   std::vector<std::vector<Member>> groups;
   groups.reserve(drivers_.size());
-  for (const GroupDriver& driver : drivers_)
+  for (const GroupDriver& driver : drivers_) {
     groups.push_back(ListMembers(driver.GetTargetMembers()));
+    is_layout_outdated_[groups.size() - 1] =
+        zones_.BuildLayout(groups.back()) != driver.GetTargetMembers().zones;
+  }
   const SlotPlan inherited = PlanInheritedSlots(groups);
   plan_ = PlanSlotChanges(input, groups, plan_seed_);
   for (GroupIndex group = 0; group < plan_.size(); ++group) {
@@ -373,7 +385,14 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
     ++proposal.change_count;
     proposal.failure_count += change.reason == ChangeReason::kFailure;
   }
-  if (proposal.change_count == 0 && !driver.HasInheritedChange()) return std::nullopt;
+  // A new layout alone moves chunks too, and needs every member for that.
+  const bool updates_layout =
+      is_layout_outdated_[group] && plan_[group].empty() && is_idle && have_all_reported &&
+      absl::c_all_of(proposal.members, std::bind_front(&ChangeScheduler::IsReachable, this));
+  if (proposal.change_count == 0 && !driver.HasInheritedChange() && !updates_layout)
+    return std::nullopt;
+  proposal.zones =
+      driver.IsBound() ? driver.GetTargetMembers().zones : zones_.BuildLayout(proposal.members);
 
   const auto count_reachable = [&](const std::vector<Member>& members) -> size_t {
     return absl::c_count_if(members, std::bind_front(&ChangeScheduler::IsReachable, this));
@@ -397,7 +416,9 @@ std::vector<Proposal> ChangeScheduler::TakeProposals() {
   std::vector<Proposal> proposals;
   for (GroupIndex group = 0; group < drivers_.size(); ++group) {
     const GroupDriver& driver = drivers_[group];
-    if (!driver.CanPropose() || (plan_[group].empty() && !driver.HasInheritedChange())) continue;
+    if (!driver.CanPropose() ||
+        (plan_[group].empty() && !driver.HasInheritedChange() && !is_layout_outdated_[group]))
+      continue;
     if (std::optional<Proposal> proposal = BuildProposal(group, quotas, transfer_counts)) {
       proposals.push_back(*std::move(proposal));
     }
@@ -410,6 +431,7 @@ std::vector<Proposal> ChangeScheduler::TakeProposals() {
 
   for (const Proposal& proposal : proposals) {
     last_proposal_time_ = environment_.GetTime();
+    is_layout_outdated_[proposal.group] = proposal.zones != zones_.BuildLayout(proposal.members);
     std::vector<SlotChange>& changes = plan_[proposal.group];
     for (const SlotChange& change : std::span(changes).first(proposal.change_count)) {
       if (change.added && --pending_slot_counts_[change.added->incarnation] == 0) {
@@ -443,6 +465,7 @@ std::optional<MemberSet> ChangeScheduler::ChooseMembersForReset(GroupIndex group
   }
   if (chosen.slots.size() < min_slot_count) return std::nullopt;
   chosen.quorum_size = ChooseQuorumSize(chosen.slots.size(), parameters_);
+  chosen.zones = zones_.BuildLayout(ListMembers(chosen));
   return chosen;
 }
 

@@ -9,6 +9,7 @@
 #include "controller/capacity_tracker.h"
 #include "controller/group_driver.h"
 #include "controller/node_registry.h"
+#include "controller/zone_tracker.h"
 #include "placement/slot_planner.h"
 
 namespace stripecache {
@@ -18,6 +19,7 @@ struct Proposal {
   std::vector<Member> members;
   size_t change_count = 0;   // How many of the group's planned changes it applies.
   size_t failure_count = 0;  // How many of those remove a failed member.
+  ZoneLayout zones;
 };
 
 class ChangeScheduler {
@@ -30,6 +32,10 @@ class ChangeScheduler {
   // Fails with kRefused if too few nodes remain without the leaving nodes and `node_ids`. A silent
   // node counts only if `node_ids` is empty, so that a short pause stops no drain in progress.
   Status ValidateDrain(const std::vector<std::string>& node_ids = {}) const;
+
+  const ZoneTracker& GetZones() const { return zones_; }
+  // See ZoneTracker.
+  Status EnableZones() { return zones_.EnableZones(); }
 
   // Call when a group's target members changed other than by a Proposal.
   void InvalidatePlan() { planned_input_.reset(); }
@@ -52,7 +58,7 @@ class ChangeScheduler {
  private:
   using NodeCounts = absl::flat_hash_map<IncarnationId, int>;
 
-  PlannerInput BuildPlannerInput() const;
+  PlannerInput BuildPlannerInput();
   // Sets the sizes of the slots and the capacities of the nodes.
   void AddReportedSizes(PlannerInput& input);
   // Gives the slots of dead members to the nodes that have their chunks, also in `groups`.
@@ -77,7 +83,10 @@ class ChangeScheduler {
   const NodeRegistry& registry_;
   const std::vector<GroupDriver>& drivers_;
   CapacityTracker capacity_{options_.failure_detection, registry_};
+  ZoneTracker zones_{options_, parameters_, registry_, capacity_};
   std::optional<PlannerInput> planned_input_;
+  // By group: whether its ZoneLayout differs from that of its members' zones and the policy.
+  std::vector<bool> is_layout_outdated_;
   std::vector<uint64_t> slot_bytes_;  // By group. The last report outlasts its sender.
   bool has_plan_used_sizes_ = false;
   uint64_t plan_seed_ = 0;

@@ -5,6 +5,7 @@
 
 #include "placement/configuration.h"
 #include "placement/key_placement.h"
+#include "placement/zone_limits.h"
 #include "protocol/maintenance_messages.h"
 #include "protocol/relay_messages.h"
 
@@ -50,7 +51,7 @@ ClusterStatus ClusterDriver::GetStatus() {
   scheduler_.UpdatePlan();
   ClusterStatus status{.is_formed = true};
   absl::flat_hash_map<IncarnationId, NodeStatus> node_statuses;
-  absl::flat_hash_map<std::string_view, uint8_t> rack_slot_counts;
+  absl::flat_hash_map<std::string_view, SlotMask> rack_slots;
   std::set<std::string> node_ids_to_declare_dead = recovery_.GetNodeIdsToDeclareDead();
   for (const GroupDriver& driver : drivers_) {
     const GroupConfiguration& configuration = driver.GetConfiguration();
@@ -72,11 +73,13 @@ ClusterStatus ClusterDriver::GetStatus() {
     for (const Member& source : configuration.chunk_sources) {
       ++node_statuses[source.incarnation].chunk_source_count;
     }
-    rack_slot_counts.clear();
-    for (const Slot& slot : configuration.current.slots) {
-      const uint8_t count =
-          ++rack_slot_counts[registry_.GetNode(slot.member.incarnation).info.rack];
-      status.max_slots_per_rack = std::max(status.max_slots_per_rack, count);
+    rack_slots.clear();
+    const MemberSet& members = configuration.current;
+    for (size_t index = 0; index < members.slots.size(); ++index)
+      rack_slots[registry_.GetNode(members.slots[index].member.incarnation).info.rack].set(index);
+    for (const auto& [rack, slots] : rack_slots) {
+      status.max_slots_per_rack =
+          std::max<uint8_t>(status.max_slots_per_rack, CountMaxChunks(members.zones, slots));
     }
   }
   for (const RegisteredNode& node : registry_.GetNodes()) {
@@ -235,7 +238,7 @@ void ClusterDriver::StartChanges() {
     if (driver.HasInheritedChange()) environment_.CountEvent("controller.change_inherited");
     if (driver.IsBound()) environment_.CountEvent("controller.accepted_change_inherited");
     driver.ProposeMembers(proposal.members, ChooseQuorumSize(proposal.members.size(), parameters_),
-                          find_owner);
+                          find_owner, proposal.zones);
     RegisterHolders(driver.GetConfiguration());
   }
   for (GroupDriver& driver : drivers_) {

@@ -29,6 +29,7 @@ class ClusterDriver {
   MapPublisher& GetPublisher() { return publisher_; }
   const MapPublisher& GetPublisher() const { return publisher_; }
   const ChangeScheduler& GetScheduler() const { return scheduler_; }
+  Status EnableZones() { return scheduler_.EnableZones(); }
   ClusterId GetClusterId() const { return parameters_.cluster_id; }
   // Whether a group names `incarnation`, in its latest or its published configuration.
   bool IsInGroup(IncarnationId incarnation) const { return holders_.contains(incarnation); }

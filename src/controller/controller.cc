@@ -4,6 +4,7 @@
 
 #include "controller/leader.h"
 #include "placement/configuration.h"
+#include "protocol/zone_support.h"
 
 namespace stripecache {
 namespace {
@@ -41,6 +42,8 @@ Controller::~Controller() = default;
 
 PayloadReceiver Controller::HandleRequest(const IncomingMessage& message,
                                           std::shared_ptr<ReplyChannel> channel) {
+  if (IsMapRequestWithoutZones(message) && leader_ && leader_->HasZones())
+    return RefuseMapWithZones(*channel);
   return dispatcher_.HandleRequest(message, std::move(channel));
 }
 
@@ -176,6 +179,7 @@ void Controller::RegisterHandlers() {
   RegisterOperatorHandler(&Leader::DrainNodes);
   RegisterOperatorHandler(&Leader::DeclareNodesDead);
   RegisterOperatorHandler(&Leader::RaiseFeatureLevel);
+  RegisterOperatorHandler(&Leader::EnableZones);
   dispatcher_.RegisterHandler<FormClusterRequest>(
       [this](const auto& request, const auto& responder) {
         if (!AdmitOrReject(responder)) return;

@@ -171,11 +171,12 @@ Epoch GroupDriver::GetDecisionEpoch() const {
 }
 
 void GroupDriver::ProposeMembers(const std::vector<Member>& members, uint8_t quorum_size,
-                                 ChunkOwnerFinder find_owner) {
+                                 ChunkOwnerFinder find_owner, const ZoneLayout& zones) {
   CHECK(CanPropose() && (!is_bound_ || members == ListMembers(*configuration_.next)), "group {}",
         configuration_.group);
   GroupConfiguration successor{configuration_.group, GetAmendmentEpoch(), configuration_.generation,
-                               configuration_.current, MemberSet{.quorum_size = quorum_size}};
+                               configuration_.current,
+                               MemberSet{.quorum_size = quorum_size, .zones = zones}};
   for (const Member& member : members) {
     // A new join epoch also makes the members of a superseded proposal repeat their transfer.
     const Slot* retained = FindSlot(configuration_.current, member.incarnation);

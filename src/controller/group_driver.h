@@ -67,7 +67,7 @@ class GroupDriver {
   // Publishes a joint configuration, superseding any earlier one. Requires CanPropose, and the
   // members of `next` if IsBound.
   void ProposeMembers(const std::vector<Member>& members, uint8_t quorum_size,
-                      ChunkOwnerFinder find_owner);
+                      ChunkOwnerFinder find_owner, const ZoneLayout& zones = {});
   // Returns whether it started an epoch in which `find_owner` has replaced or removed chunk
   // sources.
   bool UpdateChunkSources(ChunkOwnerFinder find_owner);

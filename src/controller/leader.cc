@@ -8,6 +8,12 @@
 #include "protocol/relay_messages.h"
 
 namespace stripecache {
+namespace {
+
+// The nodes of a new cluster may start zone by zone, after `init --nodes` has been reached.
+constexpr Duration kZoneWaitTime = 10min;
+
+}  // namespace
 
 Leader::Leader(Environment& environment, const ControllerOptions& options, StoredState state)
     : environment_(environment),
@@ -203,6 +209,8 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report, Electio
     if (reply.is_drained) registry_.GetDrainTracker().RecordExitPermission(incarnation);
     const Status status = cluster_->GetScheduler().ValidateDrain();
     if (!reply.is_drained && !status.IsOk()) reply.drain_refusal = status.GetMessage();
+    if (!reply.is_drained && cluster_->GetScheduler().GetZones().IsZoneDown(node.info.zone))
+      reply.drain_refusal = "most of the node's zone is down or stopping, and keeps its slots";
   }
   return reply;
 }
@@ -306,17 +314,32 @@ Status Leader::RaiseFeatureLevel(const RaiseFeatureLevelRequest& request) {
   return {};
 }
 
+Status Leader::EnableZones(const EnableZonesRequest& /*request*/) {
+  if (!cluster_) return {StatusCode::kNotReady, "the cluster has not formed"};
+  if (cluster_->GetPublisher().GetMap().feature_level < FeatureLevel::kLevel4) {
+    return {StatusCode::kRefused, "zones need feature level 4; run `stripecache upgrade finalize`"};
+  }
+  return cluster_->EnableZones();
+}
+
 void Leader::FormCluster() {
+  ZoneSizes zones;
   ClusterMap map{.parameters = options_.formation->parameters, .feature_level = kMaxFeatureLevel};
   PlannerInput input{.rack_slot_limit = map.parameters.parity_chunk_count};
   for (const RegisteredNode& node : registry_.GetNodes()) {
     if (node.IsReachable() && !node.IsLeaving()) {
       input.nodes.push_back({node.info.member, node.info.rack, node.info.memory_bytes});
+      input.nodes.back().zone = node.info.zone;
+      zones[node.info.zone].AddNode(node.info);
       map.feature_level = std::min(map.feature_level, GetMaxFeatureLevel(node));
     }
   }
   if (input.nodes.size() < options_.formation->node_count) return;
   input.slot_count = std::min<size_t>(input.nodes.size(), options_.max_slot_count);
+  const Result<ZonePolicy> policy =
+      ChooseZonePolicy(zones, map.parameters, options_.max_slot_count);
+  if (policy.IsOk() && map.feature_level >= FeatureLevel::kLevel4) input.SetZonePolicy(*policy);
+  if (!zones.contains("")) zone_wait_end_age_ = age_ + kZoneWaitTime;
 
   map.parameters.cluster_id = ClusterId{environment_.GetRandom() | 1};
   const Epoch epoch{.configuration_number = 2, .term = term_.GetNumber()};
@@ -324,7 +347,12 @@ void Leader::FormCluster() {
   for (const std::vector<Member>& members :
        PlanNewGroups(input, map.parameters.group_count, environment_.GetRandom())) {
     MemberSet current{.quorum_size = quorum_size};
-    for (const Member& member : members) current.slots.push_back({member, epoch});
+    std::vector<std::string_view> zone_names;
+    for (const Member& member : members) {
+      current.slots.push_back({member, epoch});
+      zone_names.push_back(registry_.GetNode(member.incarnation).info.zone);
+    }
+    current.zones = input.zone_policy.BuildLayout(zone_names);
     map.groups.push_back(
         {static_cast<GroupIndex>(map.groups.size()), epoch, 0, std::move(current)});
   }
@@ -366,6 +394,7 @@ void Leader::RunTick() {
   const bool has_recovered = age_ >= options_.recovery_delay;
   if (!cluster_ && options_.formation && has_recovered && !has_seen_cluster_) FormCluster();
   if (cluster_ && MigrateFeatureLevel(has_recovered)) cluster_->AdvanceGroups(has_recovered);
+  if (age_ < zone_wait_end_age_) std::ignore = EnableZones({});
   if (cluster_) access_.SyncControllers();
   age_ += options_.tick_interval;
   tick_timer_ = environment_.StartTimer(options_.tick_interval, [this] { RunTick(); });

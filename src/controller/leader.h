@@ -39,6 +39,7 @@ class Leader {
   ClusterStatus GetStatus();
   // Returns null until the cluster has formed.
   const std::string* GetEncodedMap();
+  bool HasZones() const { return cluster_ && cluster_->GetScheduler().GetZones().IsEnabled(); }
 
   Result<HeartbeatReply> HandleHeartbeat(const SelfReport& report, ElectionState election);
   void ReleaseChunkSources(const ReleaseSourcesNotice& notice);
@@ -46,6 +47,7 @@ class Leader {
   Status DrainNodes(const DrainRequest& request);
   Status DeclareNodesDead(const DeclareDeadRequest& request);
   Status RaiseFeatureLevel(const RaiseFeatureLevelRequest& request);
+  Status EnableZones(const EnableZonesRequest& request);
   template <typename Request>
   void HandleAccessRequest(const Request& request, const Responder<Request>& responder) {
     access_.HandleRequest(
@@ -57,6 +59,9 @@ class Leader {
   bool NeedsFreshHeartbeats(const DrainRequest& request) const;
   bool NeedsFreshHeartbeats(const DeclareDeadRequest& request) const;
   bool NeedsFreshHeartbeats(const RaiseFeatureLevelRequest& request) const;
+  bool NeedsFreshHeartbeats(const EnableZonesRequest& /*request*/) const {
+    return AwaitsFirstReports();
+  }
 
   // Whether a later term would learn the effect of the request from the nodes. `version` is that of
   // the map after the request.
@@ -66,6 +71,10 @@ class Leader {
     return false;
   }
   bool HaveNodesLearned(const RaiseFeatureLevelRequest& request, const MapVersion& version) const;
+  static bool HaveNodesLearned(const EnableZonesRequest& /*request*/,
+                               const MapVersion& /*version*/) {
+    return false;
+  }
 
  private:
   // Fails if the node is in another cluster. Otherwise learns its term and fetches a newer map.
@@ -104,6 +113,7 @@ class Leader {
   std::string migration_error_;                // The last one that MigrateFeatureLevel has logged.
   bool has_withheld_confirmation_ = false;
   Duration confirmation_warning_end_age_{0};
+  Duration zone_wait_end_age_{0};  // Until then, zones are enabled as soon as they allow it.
   ElectionState election_ = ElectionState::kPossibleRival;  // At the last heartbeat.
   MapVersion merged_map_version_;
   TimePoint next_map_fetch_time_;

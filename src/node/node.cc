@@ -17,8 +17,18 @@
 #include "node/reload/crash_state_writer.h"
 #include "node/reload/memory_handover.h"
 #include "node/store/object_store.h"
+#include "protocol/zone_support.h"
 
 namespace stripecache {
+namespace {
+
+bool HasZones(const GroupTable& groups) {
+  return std::ranges::any_of(groups.GetHeldGroups(), [&](GroupIndex group) {
+    return groups.GetConfiguration(group)->current.zones.IsEnabled();
+  });
+}
+
+}  // namespace
 
 struct Node::Components {
   Components(Environment& environment, NodeOptions node_options, const Predecessor& predecessor)
@@ -106,6 +116,8 @@ PayloadReceiver Node::HandleRequest(const IncomingMessage& message,
   constexpr uint64_t kRequestsPerMeasurement = 16;
   if (++components_->request_count % kRequestsPerMeasurement == 0)
     components_->store.GetMemory().MeasureProcess();
+  if (IsMapRequestWithoutZones(message) && HasZones(components_->context.groups))
+    return RefuseMapWithZones(*channel);
   return components_->dispatcher.HandleRequest(message, std::move(channel));
 }
 

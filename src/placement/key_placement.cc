@@ -3,18 +3,41 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
+#include <numeric>
 
 #include "common/bytes.h"
 
 namespace stripecache {
 namespace {
 
-// A Fisher-Yates shuffle driven by the mixed-radix digits of the hash; 16! is below 2^45.
-void ShufflePositions(std::string_view key, size_t count, const auto& swap_positions) {
-  for (uint64_t digits = XXH3_128bits(key.data(), key.size()).high64; count > 1; --count) {
-    swap_positions(count - 1, digits % count);
+using SlotOrder = std::array<uint8_t, kMaxSlotCount>;
+
+// Returns the slot index at each position. The slots beyond a zone's chunk_limit come last, so a
+// stripe whose chunks are all in position keeps that limit.
+SlotOrder PermuteSlots(std::string_view key, size_t slot_count, const ZoneLayout& zones) {
+  SlotOrder order{};
+  std::iota(order.begin(), order.end(), 0);
+  // A Fisher-Yates shuffle driven by the mixed-radix digits of the hash; 16! is below 2^45.
+  uint64_t digits = XXH3_128bits(key.data(), key.size()).high64;
+  for (size_t count = slot_count; count > 1; --count) {
+    std::swap(order[count - 1], order[digits % count]);
     digits /= count;
   }
+  if (!zones.IsEnabled()) return order;
+  std::array<uint8_t, kMaxSlotCount> zone_slot_counts{};
+  SlotOrder deferred{};
+  size_t deferred_count = 0;
+  for (size_t position = 0; position < slot_count; ++position) {
+    const uint8_t slot = order[position];
+    if (zone_slot_counts[zones.GetZone(slot)]++ < zones.chunk_limit) {
+      order[position - deferred_count] = slot;
+    } else {
+      deferred[deferred_count++] = slot;
+    }
+  }
+  std::copy_n(deferred.begin(), deferred_count, order.begin() + (slot_count - deferred_count));
+  return order;
 }
 
 }  // namespace
@@ -24,10 +47,10 @@ GroupIndex GetGroupIndex(std::string_view key, uint32_t group_count) {
 }
 
 MemberList GetPermutedMembers(std::string_view key, const MemberSet& members) {
+  const SlotOrder order = PermuteSlots(key, members.slots.size(), members.zones);
   MemberList permuted;
-  for (const Slot& slot : members.slots) permuted.push_back(slot.member);
-  ShufflePositions(key, permuted.size(),
-                   [&](size_t left, size_t right) { std::swap(permuted[left], permuted[right]); });
+  for (size_t position = 0; position < members.slots.size(); ++position)
+    permuted.push_back(members.slots[order[position]].member);
   return permuted;
 }
 
@@ -35,15 +58,12 @@ std::optional<SlotNumber> FindSlotNumber(const MemberSet& members, const Member&
   const auto slot = std::ranges::find(members.slots, member, &Slot::member);
   if (slot == members.slots.end()) return {};
   return SlotNumber{static_cast<uint8_t>(slot - members.slots.begin()),
-                    static_cast<uint8_t>(members.slots.size())};
+                    static_cast<uint8_t>(members.slots.size()), members.zones};
 }
 
 size_t GetPermutedPosition(std::string_view key, SlotNumber slot) {
-  size_t position = slot.index;
-  ShufflePositions(key, slot.slot_count, [&](size_t left, size_t right) {
-    position = position == left ? right : position == right ? left : position;
-  });
-  return position;
+  const SlotOrder order = PermuteSlots(key, slot.slot_count, slot.zones);
+  return std::ranges::find(order, slot.index) - order.begin();
 }
 
 MemberList GetVoters(const GroupConfiguration& configuration) {

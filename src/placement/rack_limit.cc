@@ -50,4 +50,21 @@ size_t ChooseRackSlotLimit(const PlannerInput& input) {
   return limit;
 }
 
+std::vector<size_t> ChooseRackSlotLimits(const PlannerInput& input) {
+  const size_t cluster_limit = ChooseRackSlotLimit(input);
+  std::vector<size_t> limits(input.nodes.size(), cluster_limit);
+  if (input.zone_policy.slot_limit <= cluster_limit) return limits;
+  std::map<std::string_view, std::vector<size_t>> indexes_by_zone;
+  for (size_t index = 0; index < input.nodes.size(); ++index)
+    indexes_by_zone[input.nodes[index].zone].push_back(index);
+  for (const auto& [zone, indexes] : indexes_by_zone) {
+    PlannerInput zone_input{.slot_count = input.zone_policy.slot_limit,
+                            .rack_slot_limit = cluster_limit};
+    for (const size_t index : indexes) zone_input.nodes.push_back(input.nodes[index]);
+    const size_t zone_limit = ChooseRackSlotLimit(zone_input);
+    for (const size_t index : indexes) limits[index] = zone_limit;
+  }
+  return limits;
+}
+
 }  // namespace stripecache

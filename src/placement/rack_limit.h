@@ -13,4 +13,8 @@ inline constexpr double kMaxRackLoadFactor = 1.125;
 // input.slot_count slots of each group within kMaxRackLoadFactor.
 size_t ChooseRackSlotLimit(const PlannerInput& input);
 
+// Returns that limit for each of input.nodes. It is higher in a zone whose racks are too few for
+// the zone's slots.
+std::vector<size_t> ChooseRackSlotLimits(const PlannerInput& input);
+
 }  // namespace stripecache

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <limits>
@@ -42,26 +43,35 @@ class Planner {
   Planner(const PlannerInput& input, const std::vector<std::vector<Member>>& groups, uint64_t seed)
       : input_(input), random_(seed), groups_(groups.size()), plan_(groups.size()) {
     absl::flat_hash_map<std::string_view, size_t> rack_indexes;
+    absl::flat_hash_map<std::string_view, size_t> zone_indexes;
     absl::flat_hash_map<IncarnationId, NodeIndex> node_indexes;
+    const std::vector<size_t> rack_slot_limits = ChooseRackSlotLimits(input);
     for (const PlannerNode& node : input.nodes) {
       node_indexes[node.member.incarnation] = nodes_.size();
       if (node.IsEligible()) {
         eligible_nodes_.push_back(nodes_.size());
         total_weight_ += static_cast<double>(node.memory_bytes);
       }
+      const auto [zone, is_new_zone] = zone_indexes.try_emplace(
+          HasZoneLimit() ? std::string_view(node.zone) : "", zones_.size());
+      if (is_new_zone) {
+        const auto outage = input.down_zone_bytes.find(node.zone);
+        zones_.push_back({outage == input.down_zone_bytes.end() ? 0 : outage->second});
+      }
       nodes_.push_back({rack_indexes.try_emplace(node.rack, rack_indexes.size()).first->second,
+                        zone->second, rack_slot_limits[nodes_.size()],
                         static_cast<double>(std::max<uint64_t>(node.memory_bytes, 1))});
     }
     rack_count_ = rack_indexes.size();
-    rack_slot_limit_ = ChooseRackSlotLimit(input);
     for (GroupIndex group = 0; group < groups.size(); ++group) {
       for (const Member& member : groups[group]) {
         const NodeIndex node = node_indexes.at(member.incarnation);
         groups_[group].members.push_back(node);
         nodes_[node].movable_groups.push_back(group);
         ++nodes_[node].slot_count;
+        ++zones_[nodes_[node].zone].slot_count;
         nodes_[node].assigned_bytes += GetSlotBytes(group);
-        failed_slot_count_ += HasFailed(node);
+        failed_slot_count_ += HasFailed(node) && !IsZoneDown(node);
       }
     }
     for (const NodeIndex node : eligible_nodes_) {
@@ -81,10 +91,11 @@ class Planner {
     ReturnFormerSlots();
     for (GroupIndex group = 0; group < groups_.size(); ++group) {
       RemoveMembers(group, NodeDisposition::kDraining, ChangeReason::kDrain);
+      if (HasZoneLimit()) RestoreZoneLimit(group);
       RestoreRackLimit(group);
     }
     for (const NodeIndex node : eligible_nodes_) IndexLoad(node);
-    std::vector<bool> is_rack_exhausted(rack_count_);
+    std::vector<bool> is_rack_exhausted(rack_count_ * zones_.size());
     while (MoveOneSlot(is_rack_exhausted)) {
     }
     for (const NodeIndex node : eligible_nodes_) {
@@ -101,6 +112,8 @@ class Planner {
  private:
   struct Node {
     size_t rack = 0;
+    size_t zone = 0;
+    size_t rack_slot_limit = 0;
     double weight = 0;
     size_t slot_count = 0;
     double assigned_bytes = 0;
@@ -108,6 +121,12 @@ class Planner {
     bool has_changes = false;  // Then its reported memory is outdated.
     // Those that it had before this plan, and still has, in ascending order.
     std::vector<GroupIndex> movable_groups;
+  };
+
+  // Without a zone limit, all nodes are in one.
+  struct Zone {
+    uint64_t down_bytes = 0;  // See PlannerInput::down_zone_bytes. 0 unless it is down.
+    size_t slot_count = 0;
   };
 
   struct FormerMember {
@@ -183,6 +202,42 @@ class Planner {
     });
   }
 
+  bool HasZoneLimit() const { return input_.zone_policy.slot_limit > 0; }
+  bool IsZoneDown(NodeIndex node) const { return zones_[nodes_[node].zone].down_bytes > 0; }
+
+  // Unlike a rack, a zone counts its failed members, so that a replacement stays in the zone.
+  size_t CountZoneSlots(GroupIndex group, size_t zone) const {
+    return absl::c_count_if(groups_[group].members,
+                            [&](NodeIndex node) { return nodes_[node].zone == zone; });
+  }
+
+  // Returns false if the zones allow `added` to replace `removed` in no group.
+  bool MayZonesAllow(std::optional<NodeIndex> removed, NodeIndex added) const {
+    if (!HasZoneLimit()) return true;
+    const Zone& zone = zones_[nodes_[added].zone];
+    if (zone.down_bytes > 0 &&
+        static_cast<double>(nodes_[added].slot_count + 1) * static_cast<double>(zone.down_bytes) >
+            static_cast<double>(zone.slot_count) * nodes_[added].weight) {
+      return false;
+    }
+    return !removed || nodes_[*removed].zone == nodes_[added].zone || !IsZoneDown(*removed);
+  }
+
+  bool DoZonesAllow(GroupIndex group, std::optional<NodeIndex> removed, NodeIndex added) const {
+    if (!HasZoneLimit()) return true;
+    const size_t zone = nodes_[added].zone;
+    return MayZonesAllow(removed, added) &&
+           ((removed && nodes_[*removed].zone == zone) ||
+            CountZoneSlots(group, zone) < input_.zone_policy.slot_limit);
+  }
+
+  // Whether the zone of `receiver` is at its limit in every group, and `donor` is in another.
+  bool IsZoneFull(NodeIndex donor, NodeIndex receiver) const {
+    const size_t zone = nodes_[receiver].zone;
+    return nodes_[donor].zone != zone &&
+           zones_[zone].slot_count >= input_.zone_policy.slot_limit * groups_.size();
+  }
+
   bool CanJoinGroup(NodeIndex node, GroupIndex group) const {
     return !absl::c_linear_search(groups_[group].members, node) &&
            !absl::c_linear_search(groups_[group].removed_members, node);
@@ -201,15 +256,25 @@ class Planner {
   }
 
   bool CanReplace(GroupIndex group, std::optional<NodeIndex> removed, NodeIndex added) const {
-    return CanJoinGroup(added, group) &&
-           PredictRackSlots(group, removed, added) <= rack_slot_limit_;
+    return CanJoinGroup(added, group) && DoZonesAllow(group, removed, added) &&
+           PredictRackSlots(group, removed, added) <= nodes_[added].rack_slot_limit;
   }
 
-  std::optional<NodeIndex> ChooseReceiver(GroupIndex group, std::optional<NodeIndex> removed) {
+  // With `leaves_zone`, the receiver is in another zone than `removed`.
+  std::optional<NodeIndex> ChooseReceiver(GroupIndex group, std::optional<NodeIndex> removed,
+                                          bool leaves_zone = false) {
+    absl::InlinedVector<uint8_t, kMaxSlotCount> zone_slot_counts(zones_.size());
+    for (const NodeIndex node : groups_[group].members) ++zone_slot_counts[nodes_[node].zone];
+    if (removed && !leaves_zone) zone_slot_counts[nodes_[*removed].zone] = 0;
+    const auto has_zone_room = [&](NodeIndex node) {
+      return !HasZoneLimit() ||
+             (zone_slot_counts[nodes_[node].zone] < input_.zone_policy.slot_limit &&
+              MayZonesAllow(removed, node));
+    };
     // A new slot goes to any former member, but first to one whose own slot no longer exists.
     std::optional<NodeIndex> former;
     for (const auto& [node, successor] : groups_[group].former_members) {
-      if (!CanReplace(group, removed, node)) continue;
+      if (!has_zone_room(node) || !CanReplace(group, removed, node)) continue;
       if (successor == removed) return node;
       if (!removed) former = node;
     }
@@ -221,20 +286,21 @@ class Planner {
     std::optional<NodeIndex> best;
     std::tuple<size_t, bool, double, bool, double, bool, size_t, uint64_t> best_cost;
     for (const NodeIndex node : eligible_nodes_) {
+      if (!has_zone_room(node)) continue;
       const bool is_saturated = is_rebuild && static_cast<double>(nodes_[node].rebuild_count) >=
                                                   rebuild_limit_per_byte * nodes_[node].weight;
       const bool rejects_chunks = is_rebuild && input_.nodes[node].is_full_chunk_source;
       const double overload = PredictOverload(group, node);
       const double load = GetReceiverLoad(node);
       // Most nodes lose even with the most favorable rack, which saves counting its slots.
-      if (best && decltype(best_cost)(rack_slot_limit_, rejects_chunks, overload, is_saturated,
-                                      load, false, 0, 0) > best_cost) {
+      if (best && decltype(best_cost)(0, rejects_chunks, overload, is_saturated, load, false, 0,
+                                      0) > best_cost) {
         continue;
       }
       const size_t rack_slots = PredictRackSlots(group, removed, node);
-      const decltype(best_cost) cost(std::max(rack_slots, rack_slot_limit_), rejects_chunks,
-                                     overload, is_saturated, load, input_.nodes[node].is_full,
-                                     rack_slots, random_());
+      const decltype(best_cost) cost(
+          rack_slots - std::min(rack_slots, nodes_[node].rack_slot_limit), rejects_chunks, overload,
+          is_saturated, load, input_.nodes[node].is_full, rack_slots, random_());
       if ((!best || cost < best_cost) && CanJoinGroup(node, group)) {
         best = node;
         best_cost = cost;
@@ -253,6 +319,7 @@ class Planner {
       const auto [first, last] = absl::c_equal_range(nodes_[*removed].movable_groups, group);
       nodes_[*removed].movable_groups.erase(first, last);
       --nodes_[*removed].slot_count;
+      --zones_[nodes_[*removed].zone].slot_count;
       nodes_[*removed].assigned_bytes -= GetSlotBytes(group);
       nodes_[*removed].has_changes = true;
     }
@@ -260,6 +327,7 @@ class Planner {
       change.added = input_.nodes[*added].member;
       groups_[group].members.push_back(*added);
       ++nodes_[*added].slot_count;
+      ++zones_[nodes_[*added].zone].slot_count;
       nodes_[*added].assigned_bytes += GetSlotBytes(group);
       nodes_[*added].has_changes = true;
       nodes_[*added].rebuild_count += reason == ChangeReason::kFailure;
@@ -270,7 +338,7 @@ class Planner {
     for (const NodeIndex node : std::vector(groups_[group].members)) {
       if (GetDisposition(node, group) != disposition) continue;
       const std::optional<NodeIndex> receiver = ChooseReceiver(group, node);
-      if (receiver || groups_[group].members.size() > input_.slot_count) {
+      if (receiver || (groups_[group].members.size() > input_.slot_count && !IsZoneDown(node))) {
         AddChange(group, reason, node, receiver);
       }
     }
@@ -306,21 +374,48 @@ class Planner {
     }
   }
 
-  void RestoreRackLimit(GroupIndex group) {
-    const auto exceeds_limit = [&](NodeIndex node) {
-      return CountRackSlots(group, nodes_[node].rack) > rack_slot_limit_;
-    };
-    if (absl::c_none_of(groups_[group].members, exceeds_limit)) return;
+  // Returns the members that may give up their slots, the most loaded first.
+  std::vector<NodeIndex> ListDonors(GroupIndex group) const {
     std::vector<NodeIndex> donors = groups_[group].members;
+    std::erase_if(donors, [&](NodeIndex node) {
+      return !input_.nodes[node].IsEligible() || !IsMovable(node, group);
+    });
     absl::c_stable_sort(donors, [&](NodeIndex left, NodeIndex right) {
       return GetDonorLoad(left) > GetDonorLoad(right);
     });
-    for (const NodeIndex donor : donors) {
-      if (!exceeds_limit(donor) || !input_.nodes[donor].IsEligible() || !IsMovable(donor, group)) {
-        continue;
+    return donors;
+  }
+
+  // Also lowers N to that of the zone policy, once no member is about to leave anyway.
+  void RestoreZoneLimit(GroupIndex group) {
+    const std::vector<NodeIndex>& members = groups_[group].members;
+    const auto exceeds_limit = [&](NodeIndex node) {
+      return CountZoneSlots(group, nodes_[node].zone) > input_.zone_policy.slot_limit;
+    };
+    const auto is_too_large = [&] { return members.size() > input_.slot_count; };
+    if (!is_too_large() && absl::c_none_of(members, exceeds_limit)) return;
+    for (const NodeIndex donor : ListDonors(group)) {
+      if (!exceeds_limit(donor)) continue;
+      if (is_too_large()) {
+        AddChange(group, ChangeReason::kDrain, donor, std::nullopt);
+      } else if (const auto receiver = ChooseReceiver(group, donor, /*leaves_zone=*/true)) {
+        AddChange(group, ChangeReason::kRebalance, donor, receiver);
       }
+    }
+    const std::vector<NodeIndex> donors = ListDonors(group);
+    if (is_too_large() && donors.size() == members.size())
+      AddChange(group, ChangeReason::kDrain, donors.front(), std::nullopt);
+  }
+
+  void RestoreRackLimit(GroupIndex group) {
+    const auto exceeds_limit = [&](NodeIndex node) {
+      return CountRackSlots(group, nodes_[node].rack) > nodes_[node].rack_slot_limit;
+    };
+    if (absl::c_none_of(groups_[group].members, exceeds_limit)) return;
+    for (const NodeIndex donor : ListDonors(group)) {
+      if (!exceeds_limit(donor)) continue;
       const std::optional<NodeIndex> receiver = ChooseReceiver(group, donor);
-      if (receiver && PredictRackSlots(group, donor, *receiver) <= rack_slot_limit_) {
+      if (receiver && CanReplace(group, donor, *receiver)) {
         AddChange(group, ChangeReason::kRebalance, donor, receiver);
       }
     }
@@ -344,8 +439,9 @@ class Planner {
 
   // Returns a group in which `receiver` can replace `donor`: one whose chunks it has, or else the
   // one with the fewest changes, because the changes of one group run in sequence. Sets
-  // `rack_has_room` if the rack limit allows any group.
+  // `rack_has_room` if the zone and rack limits allow any group.
   std::optional<GroupIndex> ChooseGroup(NodeIndex donor, NodeIndex receiver, bool& rack_has_room) {
+    if (IsZoneFull(donor, receiver) || !MayZonesAllow(donor, receiver)) return std::nullopt;
     ScanState initial_state;
     ScanState& state = nodes_[donor].movable_groups.size() > kScanWindowSlotCount
                            ? GetScanState(donor, receiver)
@@ -380,7 +476,8 @@ class Planner {
       state.next_index %= groups.size();
       const GroupIndex group = groups[state.next_index++];
       const size_t rack_slots = PredictRackSlots(group, donor, receiver);
-      if (rack_slots > rack_slot_limit_) continue;
+      if (rack_slots > nodes_[receiver].rack_slot_limit || !DoZonesAllow(group, donor, receiver))
+        continue;
       state.rack_has_room = true;
       if (WouldRaiseOverload(group, donor, receiver)) continue;
       const MoveKind kind =
@@ -396,10 +493,11 @@ class Planner {
   }
 
   // Moves a slot from the most loaded node possible to the least loaded one possible. A rack is
-  // exhausted once its limit alone prevents a move, which then holds for all of its nodes.
+  // exhausted once its limit alone prevents a move, which then holds for its nodes in one zone.
   bool MoveOneSlot(std::vector<bool>& is_rack_exhausted) {
     for (const auto& [receiver_load, receiver] : receivers_) {
-      if (is_rack_exhausted[nodes_[receiver].rack]) continue;
+      const size_t rack = nodes_[receiver].zone * rack_count_ + nodes_[receiver].rack;
+      if (is_rack_exhausted[rack]) continue;
       bool rack_has_room = false;
       for (const auto& [donor_load, donor] : donors_) {
         if (donor_load <= receiver_load) break;
@@ -408,7 +506,7 @@ class Planner {
           return true;
         }
       }
-      if (!rack_has_room) is_rack_exhausted[nodes_[receiver].rack] = true;
+      if (!rack_has_room) is_rack_exhausted[rack] = true;
     }
     return false;
   }
@@ -478,10 +576,10 @@ class Planner {
   std::minstd_rand random_;
   std::vector<Node> nodes_;  // Parallel to input_.nodes.
   std::vector<NodeIndex> eligible_nodes_;
+  std::vector<Zone> zones_;
   std::vector<Group> groups_;
   SlotPlan plan_;
   size_t rack_count_ = 0;
-  size_t rack_slot_limit_ = 0;
   size_t failed_slot_count_ = 0;
   size_t scanned_slot_count_ = 0;
   double total_weight_ = 0;
@@ -495,6 +593,11 @@ class Planner {
 bool PlannerInput::HasLargeSlot() const {
   return !slot_bytes.empty() &&
          static_cast<double>(std::ranges::max(slot_bytes)) >= GetMinLargeSlotBytes(*this);
+}
+
+void PlannerInput::SetZonePolicy(const ZonePolicy& policy) {
+  zone_policy = policy;
+  if (policy.slot_limit > 0) growth_slot_count = slot_count = policy.slot_count;
 }
 
 SlotPlan PlanSlotChanges(const PlannerInput& input, const std::vector<std::vector<Member>>& groups,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "placement/cluster_map.h"
 #include "placement/former_slot.h"
 #include "placement/slot_size.h"
+#include "placement/zone_policy.h"
 
 namespace stripecache {
 
@@ -35,6 +37,7 @@ struct PlannerNode {
   bool is_overcommitted = false;
   // It cannot complete its state transfers for these, so it leaves them as a failed node does.
   std::vector<GroupIndex> aborted_groups;
+  std::string zone;
 
   bool operator==(const PlannerNode&) const = default;
   bool IsEligible() const { return disposition == NodeDisposition::kStaying && memory_bytes > 0; }
@@ -48,8 +51,14 @@ struct PlannerInput {
   std::vector<uint64_t> slot_bytes;  // By group, or empty. Ignored unless HasLargeSlot.
   // Groups grow beyond slot_count up to this size, but keep no leaving member to stay at it.
   size_t growth_slot_count = 0;
+  ZonePolicy zone_policy;
+  // The expected memory of each zone that is down. Only nodes of that zone replace its members, and
+  // only up to their share of that memory.
+  std::map<std::string, uint64_t> down_zone_bytes;
 
   bool operator==(const PlannerInput&) const = default;
+  // Also sets the slot counts, if `policy` has a slot limit.
+  void SetZonePolicy(const ZonePolicy& policy);
   // Whether one slot fills so much of a node that slot counts are no measure of its memory use.
   bool HasLargeSlot() const;
 };
@@ -68,10 +77,11 @@ struct SlotChange {
 using SlotPlan = std::vector<std::vector<SlotChange>>;
 
 // Returns the changes that take failed and draining nodes out of `groups`, give each group
-// slot_count members as far as nodes exist, restore the rack limit, and make the nodes' slot counts
-// proportional to their memory, except where a large slot would overload a node. A plan changes a
-// slot at most once, so a second plan may improve the balance by a few moves. `seed` breaks ties.
-// `scanned_slot_count` receives the number of slots that the search for rebalancing moves visited.
+// slot_count members as far as nodes exist, restore the zone and rack limits, and make the nodes'
+// slot counts proportional to their memory, except where a large slot would overload a node. A plan
+// changes a slot at most once, so a second plan may improve the balance by a few moves. `seed`
+// breaks ties. `scanned_slot_count` receives the number of slots that the search for rebalancing
+// moves visited.
 SlotPlan PlanSlotChanges(const PlannerInput& input, const std::vector<std::vector<Member>>& groups,
                          uint64_t seed, size_t* scanned_slot_count = nullptr);
 

@@ -279,6 +279,10 @@ struct RedundancySummary {
                      move_backlog_bytes, unsurveyed_group_count, kAppended, lost_object_count,
                      lost_logical_bytes, lost_coded_bytes, kAppended, zone_dependent_object_count)
   void Add(const RedundancySummary& other);
+  // Whether chunks are moving so that their objects survive the loss of a zone.
+  bool IsRestoringZoneLimit() const {
+    return zone_dependent_object_count > 0 && move_backlog_bytes > 0;
+  }
   // Fails with kUnavailable unless every object is known to survive the loss of any one chunk.
   Status ValidateChunkLoss() const;
 };

@@ -4,6 +4,9 @@
 #include <set>
 
 #include "placement/configuration.h"
+#include "placement/zone_limits.h"
+#include "simulation/eviction_ledger.h"
+#include "simulation/zone_dependence.h"
 
 namespace stripecache {
 namespace {
@@ -78,18 +81,38 @@ Status CheckChunks(SimulatedCluster& cluster, const GroupConfiguration& configur
   return {};
 }
 
-// The node with the most slots for its memory limits the capacity of the cache.
-Status CheckBalance(SimulatedCluster& cluster) {
+// Requires that every member runs.
+Status CheckZones(SimulatedCluster& cluster, const GroupConfiguration& configuration) {
+  const MemberSet& members = configuration.current;
+  if (!members.zones.IsEnabled() || members.zones.chunk_limit == kMaxSlotCount) return {};
+  std::map<std::string, size_t> slot_counts;
+  bool has_full_member = false;
+  for (const Slot& slot : members.slots) {
+    const SimulatedNode& node = *cluster.FindNode(slot.member.incarnation);
+    has_full_member |= IsNodeFull(node);
+    if (++slot_counts[node.zone] > members.slots.size() - members.quorum_size)
+      return MakeError(kPending, "no quorum remains without {}", node.zone);
+  }
+  // A move evicts nothing.
+  if (has_full_member) return {};
+  const std::set<std::string> keys = ListZoneDependentKeys(
+      cluster, configuration.group,
+      static_cast<int>(CountMaxChunks(members.zones, MakeSlotMask(members.slots.size()))));
+  return keys.empty() ? Status() : MakeError(kPending, "{} depends on a zone", *keys.begin());
+}
+
+// The node with the most slots for its memory limits the capacity of the cache. Zones may differ.
+Status CheckBalance(SimulatedCluster& cluster, const std::string& zone) {
   uint64_t total_bytes = 0;
   size_t total_count = 0;
   for (const SimulatedNode& node : cluster.GetNodes()) {
-    if (!node.node) continue;
+    if (!node.node || node.zone != zone) continue;
     total_bytes += node.node->GetContext().options.memory_bytes;
     total_count += node.GetGroups().GetHeldGroups().size();
   }
   for (const SimulatedNode& node : cluster.GetNodes()) {
     // A node with less memory still needs a slot in every group if no other node can take it.
-    if (!node.node || node.memory_bytes) continue;
+    if (!node.node || node.zone != zone || node.memory_bytes) continue;
     const size_t count = node.GetGroups().GetHeldGroups().size();
     if (count >
         total_count * 5 / 4 * node.node->GetContext().options.memory_bytes / total_bytes + 2) {
@@ -104,13 +127,17 @@ Status CheckConvergence(SimulatedCluster& cluster) {
     const GroupConfiguration configuration = cluster.GetLatestConfiguration(group);
     Status status = CheckMembers(cluster, configuration);
     if (status.IsOk()) status = CheckChunks(cluster, configuration);
+    if (status.IsOk()) status = CheckZones(cluster, configuration);
     if (!status.IsOk()) {
       return MakeError(kPending, "{} in {}", status.GetMessage(),
                        FormatConfiguration(configuration));
     }
   }
   RETURN_IF_ERROR(CheckController(cluster));
-  return CheckBalance(cluster);
+  std::set<std::string> zones;
+  for (const SimulatedNode& node : cluster.GetNodes()) zones.insert(node.zone);
+  for (const std::string& zone : zones) RETURN_IF_ERROR(CheckBalance(cluster, zone));
+  return {};
 }
 
 // The values of a group, and the chunks that its members hold of each.

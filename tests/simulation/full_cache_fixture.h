@@ -28,6 +28,7 @@ class FullCacheFixture : public testing::Test {
     cluster.emplace(SimulatedClusterOptions{
         .node_count = node_count,
         .rack_count = rack_count,
+        .zone_count = zone_count,
         .parameters = {.group_count = group_count},
         .node = {.memory_bytes = kMemoryBytes, .maintenance = maintenance_options},
         .controller = controller_options});
@@ -139,6 +140,7 @@ class FullCacheFixture : public testing::Test {
   }
 
   uint32_t group_count = 36;
+  uint32_t zone_count = 0;
   ControllerOptions controller_options;
   MaintenanceOptions maintenance_options{.repair_bytes_per_second = kMemoryBytes / 256};
   std::optional<SimulatedCluster> cluster;

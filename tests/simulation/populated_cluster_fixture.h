@@ -20,12 +20,16 @@ class PopulatedClusterFixture : public testing::Test {
   }
 
   void StartCluster(uint32_t node_count, uint32_t group_count = 4) {
-    cluster.emplace(SimulatedClusterOptions{.seed = seed,
-                                            .node_count = node_count,
-                                            .parameters = {.group_count = group_count},
-                                            .controller = controller_options});
+    cluster.emplace(SimulatedClusterOptions{
+        .seed = seed,
+        .node_count = node_count,
+        .zone_count = zone_count,
+        .parameters = {.group_count = group_count, .scale_divisor = zone_count > 0 ? 1U << 16 : 1},
+        .controller = controller_options});
     ExpectConvergence();
-    client = &cluster->AddClient(10s, {.data_chunk_count = node_count >= 13 ? 10 : 4});
+    ClientTuning tuning;
+    if (zone_count == 0) tuning.data_chunk_count = node_count >= 13 ? 10 : 4;
+    client = &cluster->AddClient(10s, tuning);
     for (size_t index = 0; index < kObjectCount; ++index) WriteObject(index, "first");
   }
 
@@ -78,6 +82,7 @@ class PopulatedClusterFixture : public testing::Test {
   }
 
   uint64_t seed = 1;
+  uint32_t zone_count = 0;  // With zones, the objects have the widest stripes that those allow.
   ControllerOptions controller_options;
   std::optional<SimulatedCluster> cluster;
   SimulatedClient* client = nullptr;

@@ -75,6 +75,8 @@ std::vector<RandomFaults::FaultFunction> RandomFaults::DrawFaultKinds() {
                           &RandomFaults::CrashManyNodesWithRecords});
     destructive_faults.insert(destructive_faults.end(),
                               {&RandomFaults::CrashManyNodes, &RandomFaults::RestartCluster});
+    if (scenario_.cluster.zone_count > 0)
+      silent_faults.insert(silent_faults.end(), 4, &RandomFaults::SilenceZone);
     // Nothing is destroyed then, so every object must outlast the round.
     if (network_.DrawBoolean(0.2)) destructive_faults.clear();
   } else if (!scenario_.has_unlimited_faults && KeepsObjectInEveryGroup(scenario_) &&

@@ -119,6 +119,9 @@ class RandomFaults {
   void TerminateManyNodes();
   void TerminateAllNodes();
   void SilenceRacks();
+  void SilenceZone();
+  void SilenceNodes(std::string_view name,
+                    absl::FunctionRef<bool(const SimulatedNode&)> is_selected);
   void BlockControllerLinks();
   void BlockClientLinks();
   void CongestClient();

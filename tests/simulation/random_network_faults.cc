@@ -156,18 +156,30 @@ void RandomFaults::SilenceRacks() {
        --count) {
     racks.insert(network_.DrawElement(cluster_.GetNodes()).rack);
   }
+  SilenceNodes("racks", [&](const SimulatedNode& node) { return racks.contains(node.rack); });
+}
+
+void RandomFaults::SilenceZone() {
+  const std::string zone = network_.DrawElement(cluster_.GetNodes()).zone;
+  operator_process_.CountEvent("simulation.zone_outage");
+  SilenceNodes(zone, [&](const SimulatedNode& node) { return node.zone == zone; });
+}
+
+void RandomFaults::SilenceNodes(std::string_view name,
+                                absl::FunctionRef<bool(const SimulatedNode&)> is_selected) {
   std::set<Address> side;
   std::vector<SimulatedProcess*> processes;
   for (const SimulatedNode& node : cluster_.GetNodes()) {
-    if (!racks.contains(node.rack)) continue;
+    if (!is_selected(node)) continue;
     side.insert(node.member.address);
     processes.push_back(node.process);
   }
   if (network_.DrawBoolean(0.7)) {
-    return ScheduleOutageEnd("cut off racks", side, BlockLinks(side, /*peer_probability=*/1));
+    return ScheduleOutageEnd(fmt::format("cut off {}", name), side,
+                             BlockLinks(side, /*peer_probability=*/1));
   }
   std::ranges::for_each(processes, &SimulatedProcess::Pause);
-  ScheduleOutageEnd("pause racks", side,
+  ScheduleOutageEnd(fmt::format("pause {}", name), side,
                     [processes] { std::ranges::for_each(processes, &SimulatedProcess::Resume); });
 }
 

@@ -145,6 +145,17 @@ void DrawFilledCache(Chooser& chooser, SimulatedClusterOptions& cluster) {
   }
 }
 
+// Three zones with more than m slots each are the case that needs the chunk limit.
+void DrawZones(Chooser& chooser, SimulatedClusterOptions& cluster) {
+  cluster.zone_count = chooser.ChooseValue({2, 3, 3, 3, 3, 4, 5});
+  cluster.node.maintenance.silent_zone_timeout = cluster.node.maintenance.silent_member_timeout / 4;
+  if (chooser.ChooseOneIn(3)) return;
+  const uint32_t slot_count = chooser.ChooseValue({6, 6, 6, 9});
+  cluster.parameters.parity_chunk_count = chooser.ChooseValue({1U, 1U, slot_count / 3 - 1});
+  cluster.controller.max_slot_count = slot_count;
+  cluster.node_count = slot_count + chooser.ChooseValue({0, 1, 3, 4});
+}
+
 }  // namespace
 
 Scenario DrawScenario(uint64_t seed) {
@@ -167,6 +178,7 @@ Scenario DrawScenario(uint64_t seed) {
     scenario.new_filler_probability = chooser.ChooseValue({0.0, 0.7});
   // Enough sets at once that their uploads wait for memory.
   if (scenario.new_filler_probability > 0 && chooser.ChooseOneIn(3)) scenario.max_thread_count = 12;
+  if (chooser.ChooseOneIn(4)) DrawZones(chooser, scenario.cluster);
   return scenario;
 }
 
@@ -177,8 +189,11 @@ uint64_t DrawFillerSize(const Scenario& scenario, const ClientTuning& tuning,
   // If the group's size or `tuning` lowers k, the value has fewer chunks of the same size.
   const SimulatedClusterOptions& cluster = scenario.cluster;
   const uint64_t chunk_count = std::clamp<uint64_t>(size_bytes / (4 * kMinTableBytes), 4, 10);
-  const uint64_t max_chunk_count = std::min(cluster.node_count, cluster.controller.max_slot_count) -
-                                   cluster.parameters.parity_chunk_count;
+  const uint32_t parity_count = cluster.parameters.parity_chunk_count;
+  const uint64_t max_chunk_count =
+      std::min({cluster.node_count, cluster.controller.max_slot_count,
+                cluster.zone_count >= 3 ? 3 * parity_count : UINT32_MAX}) -
+      parity_count;
   return size_bytes *
          std::min<uint64_t>(tuning.data_chunk_count.value_or(chunk_count), max_chunk_count) /
          chunk_count;
@@ -198,13 +213,14 @@ bool KeepsObjectInEveryGroup(const Scenario& scenario) {
 std::string FormatScenario(const Scenario& scenario) {
   const SimulatedClusterOptions& cluster = scenario.cluster;
   return fmt::format(
-      "{} controllers, {} nodes, N = {}, m = {}, {} groups, {} keys, unlimited faults: {}, "
+      "{} controllers, {} nodes, {} zones, N = {}, m = {}, {} groups, {} keys, unlimited faults: "
+      "{}, "
       "{}% full, dead timeout {} s, max delay {} s, fence delay {} s, timeout {} s, "
       "{} keys per page, {} tasks per round",
-      cluster.controller_count, cluster.node_count, cluster.controller.max_slot_count,
-      cluster.parameters.parity_chunk_count, cluster.parameters.group_count, scenario.key_count,
-      scenario.has_unlimited_faults, scenario.fill_percent,
-      ToSeconds(cluster.controller.failure_detection.dead_timeout),
+      cluster.controller_count, cluster.node_count, cluster.zone_count,
+      cluster.controller.max_slot_count, cluster.parameters.parity_chunk_count,
+      cluster.parameters.group_count, scenario.key_count, scenario.has_unlimited_faults,
+      scenario.fill_percent, ToSeconds(cluster.controller.failure_detection.dead_timeout),
       ToSeconds(cluster.network.max_delay), ToSeconds(cluster.node.maintenance.fence_delay),
       ToSeconds(scenario.client_timeout), cluster.node.maintenance.page_key_count,
       cluster.node.maintenance.max_assigned_task_count);

@@ -102,6 +102,8 @@ SimulatedNode& SimulatedCluster::AddNode() {
                                                                     : index % options_.rack_count;
   nodes_.push_back(
       {fmt::format("node-{}", index), fmt::format("rack-{}", rack_index), &network_.AddProcess()});
+  if (options_.zone_count > 0)
+    nodes_.back().zone = fmt::format("zone-{}", index % options_.zone_count);
   StartNode(nodes_.back());
   return nodes_.back();
 }
@@ -116,6 +118,7 @@ void SimulatedCluster::StartNode(SimulatedNode& node, const Predecessor& predece
   NodeOptions options = options_.node;
   options.node_id = node.id;
   options.rack = node.rack;
+  options.zone = node.zone;
   options.memory_bytes = node.memory_bytes.value_or(options.memory_bytes);
   options.advertised_address = node.process->GetAddress();
   options.membership.state_store = &node.state_file;

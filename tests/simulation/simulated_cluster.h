@@ -26,6 +26,7 @@ struct SimulatedClusterOptions {
   uint32_t rack_count = 1000;
   // The first nodes each have a rack of their own, besides the `rack_count` that the others share.
   uint32_t single_node_rack_count = 0;
+  uint32_t zone_count = 0;  // A node's zone is its index modulo this. 0 gives it none.
   ClusterParameters parameters{.group_count = 1, .parity_chunk_count = 1};
   NetworkOptions network;
   // The cluster fills in the identities, the addresses and `formation`.
@@ -46,6 +47,7 @@ struct SimulatedNode {
   // Replaces NodeOptions::memory_bytes from the next restart or reload.
   std::optional<uint64_t> memory_bytes;
   std::vector<std::weak_ptr<SimulatedKeeper>> keepers;  // Of earlier processes, the newest first.
+  std::string zone;  // A change takes effect at the next restart or reload.
 
   GroupTable& GetGroups() const { return node->GetContext().groups; }
   ObjectStore& GetStore() const { return node->GetContext().store; }

@@ -47,6 +47,12 @@ void StripeWriter::UpdateTargets() {
     }
   }
   targets_.AddPeers(members);
+  if (upload_.zone_chunk_limit == kMaxChunkCount) return;
+  for (Target& target : targets_) {
+    const auto slot = FindSlotNumber(targets_.GetConfiguration()->current, target.member);
+    target.zone = slot && slot->zones.IsEnabled() ? std::optional(slot->zones.GetZone(slot->index))
+                                                  : std::nullopt;
+  }
 }
 
 bool StripeWriter::IsChunkCovered(int chunk_index) const {
@@ -56,13 +62,30 @@ bool StripeWriter::IsChunkCovered(int chunk_index) const {
   });
 }
 
+// A late member counts, because its acknowledgement may still be the one that completes the stripe.
+uint32_t StripeWriter::GetZoneChunks(ZoneIndex zone) const {
+  uint32_t mask = 0;
+  for (const Target& target : targets_) {
+    if (target.zone == zone && target.chunk_index) mask |= 1U << *target.chunk_index;
+  }
+  return mask;
+}
+
+bool StripeWriter::CanTakeChunk(size_t target_index, int chunk_index,
+                                bool avoids_slow_nodes) const {
+  const Target& target = targets_[target_index];
+  return target.state == Target::State::kIdle &&
+         target.chunk_index.value_or(chunk_index) == chunk_index &&
+         !state_.health.IsSuspected(environment_, target.member.address) &&
+         !(avoids_slow_nodes && state_.health.IsSlow(target.member.address, start_time_)) &&
+         (!target.zone || target.chunk_index ||
+          std::popcount(GetZoneChunks(*target.zone) | 1U << chunk_index) <=
+              upload_.zone_chunk_limit);
+}
+
 std::optional<size_t> StripeWriter::ChooseTarget(int chunk_index, bool avoids_slow_nodes) const {
   const auto is_usable = [&](size_t index) {
-    const Target& target = targets_[index];
-    return target.state == Target::State::kIdle &&
-           target.chunk_index.value_or(chunk_index) == chunk_index &&
-           !state_.health.IsSuspected(environment_, target.member.address) &&
-           !(avoids_slow_nodes && state_.health.IsSlow(target.member.address, start_time_));
+    return CanTakeChunk(index, chunk_index, avoids_slow_nodes);
   };
   if (chunk_index < std::ssize(targets_) && is_usable(chunk_index)) return chunk_index;
   for (int index = 0; index < std::ssize(targets_); ++index) {
@@ -77,6 +100,12 @@ std::optional<size_t> StripeWriter::ChooseTarget(int chunk_index, bool avoids_sl
 
 void StripeWriter::AssignChunks() {
   UpdateTargets();
+  // A spare must not use up the share of its zone before the members in position have theirs.
+  for (int index = 0; index < std::min<int>(chunk_count_, std::ssize(targets_)); ++index) {
+    if (targets_[index].zone && !IsChunkCovered(index) &&
+        CanTakeChunk(index, index, /*avoids_slow_nodes=*/true))
+      StartUpload(index, index);
+  }
   for (const bool avoids_slow_nodes : {true, false}) {
     for (int chunk_index = 0; chunk_index < chunk_count_; ++chunk_index) {
       if (IsChunkCovered(chunk_index)) continue;

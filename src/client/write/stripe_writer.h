@@ -37,6 +37,7 @@ class StripeWriter {
     BufferGuard* value_guard = nullptr;  // Null unless `value` is the caller's memory.
     bool is_last_resort = false;         // See UploadRequest.
     bool claims_memory = false;  // A member gets no bytes until it has memory for its chunk.
+    int zone_chunk_limit = kMaxChunkCount;  // The most chunks that go to one zone.
   };
 
   // `on_done` runs once, never inside the constructor, and may destroy the writer. Its status is
@@ -84,10 +85,15 @@ class StripeWriter {
     std::unique_ptr<ChunkUpload> upload;  // In kUploading and kLate.
     std::optional<Duration> part_delay;   // In kAcknowledged.
     bool is_straggler = false;
+    // In the latest configuration. Absent for a former member, and without a zone_chunk_limit.
+    std::optional<ZoneIndex> zone;
   };
 
   void UpdateTargets();
   bool IsChunkCovered(int chunk_index) const;
+  // Returns the mask of the chunks that members in `zone` hold or may come to hold.
+  uint32_t GetZoneChunks(ZoneIndex zone) const;
+  bool CanTakeChunk(size_t target_index, int chunk_index, bool avoids_slow_nodes) const;
   // Returns the best idle target for the chunk, or nothing.
   std::optional<size_t> ChooseTarget(int chunk_index, bool avoids_slow_nodes) const;
   void AssignChunks();

@@ -1,5 +1,6 @@
 // How a StripeWriter finds late and unusable members, and keeps the waiting uploads open.
 #include <algorithm>
+#include <array>
 #include <bit>
 
 #include "client/write/stripe_writer.h"
@@ -167,6 +168,7 @@ int StripeWriter::GetUsableMemberCount() const {
                owner_.GetTimeout() / 3);
   uint32_t assigned_mask = acknowledged_mask_;
   int free_target_count = 0;
+  std::array<int, kMaxSlotCount> free_counts_by_zone{};
   for (const Target& target : targets_) {
     if (target.state == Target::State::kRejected || IsStalled(target) ||
         state_.health.GetSuspicionAge(environment_, target.member.address) >= unreachable_delay) {
@@ -175,8 +177,14 @@ int StripeWriter::GetUsableMemberCount() const {
     if (target.chunk_index) {
       assigned_mask |= 1U << *target.chunk_index;
     } else {
-      ++free_target_count;
+      ++(target.zone ? free_counts_by_zone[*target.zone] : free_target_count);
     }
+  }
+  for (size_t zone = 0; zone < kMaxSlotCount; ++zone) {
+    if (free_counts_by_zone[zone] == 0) continue;
+    // The zone's chunks that no usable member has can go to its spares.
+    const int room = upload_.zone_chunk_limit - std::popcount(GetZoneChunks(zone) & assigned_mask);
+    free_target_count += std::clamp(room, 0, free_counts_by_zone[zone]);
   }
   return std::popcount(assigned_mask) + free_target_count;
 }

@@ -252,22 +252,33 @@ void WriteOperation::CheckCaller() {
 }
 
 int WriteOperation::GetPreferredDataChunkCount() const {
+  const ConfigurationPointer configuration = state_.view.GetConfiguration(group_);
+  const MemberSet& members = configuration->current;
   return state_.tuning.data_chunk_count.value_or(stripecache::ChooseDataChunkCount(
       GetTotalSize(*write_.value), parameters_,
-      state_.view.GetConfiguration(group_)->current.slots.size()));
+      ChooseMaxChunkCount(members, MakeSlotMask(members.slots.size()))));
 }
 
-// Returns k: the preferred one, or less if too few members are reachable. m is never lowered.
-int WriteOperation::ChooseDataChunkCount() const {
+SlotMask WriteOperation::GetUsableSlots() const {
   const ConfigurationPointer configuration = state_.view.GetConfiguration(group_);
   const std::vector<Slot>& slots = configuration->current.slots;
   const Duration unreachable_delay =
       failed_attempt_count_ > 0 ? 0s : GetUnreachableDelay(GetContext());
-  const auto reachable_count = std::count_if(slots.begin(), slots.end(), [&](const Slot& slot) {
-    return std::ranges::count(refusing_members_, slot.member) == 0 &&
-           state_.health.GetSuspicionAge(environment_, slot.member.address) < unreachable_delay;
-  });
-  const int limit = static_cast<int>(reachable_count) - parameters_.parity_chunk_count;
+  SlotMask usable_slots;
+  for (size_t index = 0; index < slots.size(); ++index) {
+    const Member& member = slots[index].member;
+    usable_slots[index] =
+        std::ranges::count(refusing_members_, member) == 0 &&
+        state_.health.GetSuspicionAge(environment_, member.address) < unreachable_delay;
+  }
+  return usable_slots;
+}
+
+// Returns k: the preferred one, or less if too few members are reachable. m is never lowered.
+int WriteOperation::ChooseDataChunkCount() const {
+  const size_t max_chunk_count =
+      ChooseMaxChunkCount(state_.view.GetConfiguration(group_)->current, GetUsableSlots());
+  const int limit = static_cast<int>(max_chunk_count) - parameters_.parity_chunk_count;
   return std::max(1, std::min(GetPreferredDataChunkCount(), limit));
 }
 
@@ -306,12 +317,18 @@ void WriteOperation::UploadStripe(bool is_version_final) {
       environment_.GetTime(), stripe, state_.uploads.GetLink().GetWindow().GetSize(),
       is_version_final);
   if (claims_memory) environment_.CountEvent("set.claimed_memory");
-  writer_.emplace(*this, *entry_,
-                  StripeWriter::Upload{group_, write_.key, record_.version, stripe, *write_.value,
-                                       *std::move(buffer), reserve_time_,
-                                       uncompressed_bytes_ > 0 ? nullptr : buffer_guard_,
-                                       is_last_resort, claims_memory},
-                  [this](const Status& status) { HandleUpload(status); });
+  const ZoneLayout zones = state_.view.GetConfiguration(group_)->current.zones;
+  const bool keeps_zone_limit =
+      zones.IsEnabled() &&
+      std::cmp_less_equal(stripe.GetChunkCount(), CountMaxChunks(zones, GetUsableSlots()));
+  if (zones.IsEnabled() && !keeps_zone_limit) environment_.CountEvent("set.exceeded_zone_limit");
+  writer_.emplace(
+      *this, *entry_,
+      StripeWriter::Upload{group_, write_.key, record_.version, stripe, *write_.value,
+                           *std::move(buffer), reserve_time_,
+                           uncompressed_bytes_ > 0 ? nullptr : buffer_guard_, is_last_resort,
+                           claims_memory, keeps_zone_limit ? zones.chunk_limit : kMaxChunkCount},
+      [this](const Status& status) { HandleUpload(status); });
 }
 
 void WriteOperation::AbandonUpload() {

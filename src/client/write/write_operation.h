@@ -9,6 +9,7 @@
 #include "client/runtime/quorum_call.h"
 #include "client/write/stripe_writer.h"
 #include "client/write/value_compressor.h"
+#include "placement/zone_limits.h"
 #include "stripecache/client.h"
 
 namespace stripecache {
@@ -69,6 +70,7 @@ class WriteOperation final : public Operation<Result<Version>> {
   void HandleReservation(const std::vector<ReserveReply>& replies, bool is_second_round);
   void CheckCaller();
   int GetPreferredDataChunkCount() const;
+  SlotMask GetUsableSlots() const;
   int ChooseDataChunkCount() const;
   bool ShouldAwaitMembers();
   void RestartAfter(Duration delay);

@@ -242,7 +242,7 @@ void GroupCoordinator::StartSurvey() {
   for (const Peer& peer : state_->peers) {
     SurveyedNode node{peer.member, peer.reply.has_value()};
     const bool is_source = nodes.size() >= state_->member_count;
-    if (is_source || IsSilentFor(peer, options.silent_member_timeout)) {
+    if (is_source || IsMemberGone(peer)) {
       node.state = HolderState::kGone;
     }
     survey_options.is_decoding_postponed |= is_source && IsSourceAwaited(peer);
@@ -318,8 +318,10 @@ void GroupCoordinator::HandleSurvey(SurveyResult result) {
 
   state_->settled_signature = has_work ? std::nullopt : std::optional(ComputeSignature());
   // A chunk on a spare or a duplicate costs no redundancy, so it causes no early round.
-  const bool is_urgent = has_source_work || !state_->unreadable_stripes.empty() ||
-                         (has_work && result.summary.degraded_object_count > 0);
+  const bool is_urgent =
+      has_source_work || !state_->unreadable_stripes.empty() ||
+      (has_work &&
+       result.summary.degraded_object_count + result.summary.zone_dependent_object_count > 0);
   const Duration delay = is_urgent ? work_time : Duration::max();
   if ((unneeded_sources.empty() && partial_releases.empty()) || !state_->fence) {
     return FinishRound(delay);
@@ -427,7 +429,7 @@ uint64_t GroupCoordinator::ComputeSignature() const {
   uint64_t signature = 0;
   for (const Peer& peer : state_->peers) {
     const ProbeReply reply = peer.reply.value_or(ProbeReply{.modification_count = UINT64_MAX});
-    const bool is_gone = IsSilentFor(peer, context_.options.maintenance.silent_member_timeout);
+    const bool is_gone = IsMemberGone(peer);
     const bool is_dead = !peer.reply && IsHolderDead(context_.groups, peer.member);
     const std::array<uint64_t, 6> fields = {
         reply.modification_count, reply.is_voter ? 1U : 0U,         is_gone ? 1U : 0U,
@@ -439,6 +441,22 @@ uint64_t GroupCoordinator::ComputeSignature() const {
 
 bool GroupCoordinator::IsSilentFor(const Peer& peer, Duration duration) const {
   return peer.silent_since && context_.environment.GetTime() - *peer.silent_since >= duration;
+}
+
+bool GroupCoordinator::IsMemberGone(const Peer& peer) const {
+  const MaintenanceOptions& options = context_.options.maintenance;
+  if (IsSilentFor(peer, options.silent_member_timeout)) return true;
+  const ZoneLayout& zones = context_.groups.GetConfiguration(group_)->current.zones;
+  const size_t slot = &peer - state_->peers.data();
+  if (!zones.IsEnabled() || slot >= state_->member_count ||
+      !IsSilentFor(peer, options.silent_zone_timeout))
+    return false;
+  size_t silent_count = 0;
+  for (size_t index = 0; index < state_->member_count; ++index) {
+    silent_count += zones.GetZone(index) == zones.GetZone(slot) &&
+                    IsSilentFor(state_->peers[index], options.silent_zone_timeout);
+  }
+  return silent_count >= zones.chunk_limit;
 }
 
 bool GroupCoordinator::IsSourceAwaited(const Peer& source) const {

@@ -108,6 +108,8 @@ class GroupCoordinator {
   Duration EstimateWorkTime(const SurveyResult& result) const;
   void FinishRound(Duration work_time);
   uint64_t ComputeSignature() const;
+  // Whether spares get the chunks of `peer`, which is an element of ActiveState::peers.
+  bool IsMemberGone(const Peer& peer) const;
   bool IsSilentFor(const Peer& peer, Duration duration) const;
   // Whether a copy from `source`, which has not answered this round's probe, may soon be possible.
   bool IsSourceAwaited(const Peer& source) const;

@@ -20,6 +20,22 @@ bool AreDeadNodesNeeded(const std::vector<SurveyedNode>& nodes, int chunk_count)
   return dead_count > 0 && unreachable_count - dead_count < chunk_count;
 }
 
+std::string_view FindZoneName(const GroupTable& groups, const Member& holder) {
+  const auto node = std::ranges::find(groups.GetNodes(), holder.address,
+                                      [](const NodeInfo& info) { return info.member.address; });
+  return node == groups.GetNodes().end() ? std::string_view() : node->zone;
+}
+
+// A layout numbers only the members' zones, so a chunk source is matched by name.
+ZoneIndex FindSourceZone(const GroupTable& groups, const MemberSet& members, const Member& source) {
+  const std::string_view name = FindZoneName(groups, source);
+  for (size_t index = 0; index < members.slots.size(); ++index) {
+    if (FindZoneName(groups, members.slots[index].member) == name)
+      return members.zones.GetZone(index);
+  }
+  return kMaxSlotCount;
+}
+
 PageScan MakeScan(const NodeContext& context, GroupIndex group,
                   const std::optional<std::vector<std::string>>& keys) {
   return {.store = context.store,
@@ -78,6 +94,13 @@ GroupSurvey::GroupSurvey(NodeContext& context, GroupIndex group, std::vector<Sur
   }
   for (SurveyedNode& node : result_.nodes) {
     node.is_dead = !node.is_reachable && IsHolderDead(context.groups, node.member);
+  }
+  const ZoneLayout& zones = indexed_slots_.zones;
+  for (size_t index = 0; zones.IsEnabled() && index < result_.nodes.size(); ++index) {
+    SurveyedNode& node = result_.nodes[index];
+    node.zone = index < indexed_slots_.slots.size()
+                    ? zones.GetZone(index)
+                    : FindSourceZone(context.groups, indexed_slots_, node.member);
   }
   if (options_.keys && context.store.GetSummary(group).objects.object_count > 0) {
     result_.summary.min_redundancy = context.groups.GetParameters().parity_chunk_count;
@@ -203,9 +226,9 @@ void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
     const SurveyedNode& node = result_.nodes[node_index];
     holdings.push_back({node.state, index < stripe.GetChunkCount() ? index : kNoChunk,
                         node.free_bytes >= stripe.GetChunkSize(),
-                        node.evictable_bytes >= stripe.GetChunkSize()});
+                        node.evictable_bytes >= stripe.GetChunkSize(), node.zone});
   }
-  const StripePlan plan = PlanStripe(stripe, holdings);
+  const StripePlan plan = PlanStripe(stripe, holdings, indexed_slots_.zones.chunk_limit);
 
   const auto reachable_count = static_cast<int>(plan.reachable_indexes.count());
   const auto missing_count = static_cast<uint64_t>(stripe.GetChunkCount() - reachable_count);
@@ -217,7 +240,8 @@ void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
   } else {
     result_.summary.Add({.degraded_object_count = missing_count > 0 ? 1U : 0U,
                          .min_redundancy = redundancy,
-                         .repair_backlog_bytes = missing_count * stripe.GetChunkSize()});
+                         .repair_backlog_bytes = missing_count * stripe.GetChunkSize(),
+                         .zone_dependent_object_count = plan.depends_on_zone ? 1U : 0U});
   }
 
   if (static_cast<int>(plan.indexes_on_voters.count()) < stripe.GetChunkCount()) {

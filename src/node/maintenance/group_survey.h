@@ -26,6 +26,7 @@ struct SurveyedNode {
   bool is_dead = false;              // See IsHolderDead. The survey sets it.
   bool lists_unneeded_chunks = false;
   bool has_failed_reads = false;  // See ProbeReply.
+  ZoneIndex zone = 0;             // See Holding. The survey sets it.
 
   RepairNotice work;  // Without a header. Has the most urgent tasks, in no order.
   // Whether the node holds, or may hold if it is unreachable, a referenced chunk that no voter has.

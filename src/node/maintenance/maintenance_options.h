@@ -26,6 +26,9 @@ struct MaintenanceOptions {
   // The chunks of a member that is silent for this long, and was not replaced, are rebuilt on
   // spares.
   Duration silent_member_timeout = 60s;
+  // The same if m members of one zone are silent. The controller replaces none in a zone that is
+  // down, and the stripes have no spare chunk.
+  Duration silent_zone_timeout = 8s;
 
   // Keys that the coordinator covers with one request.
   size_t page_key_count = 512;

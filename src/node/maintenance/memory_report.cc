@@ -12,14 +12,16 @@ namespace {
 // the only evidence that survives the restarts of both the node and the controller.
 std::optional<uint8_t> InferSlotIndex(const NodeContext& context, GroupIndex group) {
   constexpr size_t kSampleCount = 8;
-  const size_t min_slot_count = context.groups.GetConfiguration(group)->current.slots.size();
+  const MemberSet& members = context.groups.GetConfiguration(group)->current;
+  const size_t min_slot_count = members.slots.size();
   // By N, which may have been higher while the node was a member, and then by slot index.
   std::array<uint8_t, (kMaxSlotCount + 1) * kMaxSlotCount> vote_counts{};
   size_t sample_count = 0;
   context.store.VisitEntries(group, "", [&](const EntryView& entry) {
     for (size_t count = min_slot_count; count <= kMaxSlotCount && !entry.chunks.empty(); ++count) {
       for (size_t index = 0; index < count; ++index) {
-        const SlotNumber slot{static_cast<uint8_t>(index), static_cast<uint8_t>(count)};
+        const SlotNumber slot{static_cast<uint8_t>(index), static_cast<uint8_t>(count),
+                              members.zones};
         vote_counts[count * kMaxSlotCount + index] +=
             GetPermutedPosition(entry.key, slot) == entry.chunks[0].id.index;
       }

@@ -26,6 +26,15 @@ RedundancySummary SummarizeSurvey(const SurveyResult& result, int expected_reply
   return summary;
 }
 
+// Sets during a short outage of a zone leave their chunks on the spares of the other zones.
+bool MayExceedZoneLimit(NodeContext& context, GroupIndex group) {
+  const std::optional<SlotNumber> slot =
+      FindSlotNumber(context.groups.GetConfiguration(group)->current, context.self);
+  if (!slot || !slot->zones.IsEnabled()) return false;
+  const auto keys = context.store.ListMisplacedKeys(group, *slot);
+  return !keys || !keys->empty();
+}
+
 }  // namespace
 
 RedundancyReporter::RedundancyReporter(NodeContext& context, SummaryLookup get_last_summary,
@@ -75,7 +84,7 @@ std::optional<RedundancySummary> RedundancyReporter::GetKnownSummary(
   const bool is_healthy = last && last->min_redundancy && last->degraded_object_count == 0 &&
                           reachability.unreachable.empty() &&
                           reachability.epoch == context_.groups.GetEpoch(group);
-  return is_healthy ? last : std::nullopt;
+  return is_healthy && !MayExceedZoneLimit(context_, group) ? last : std::nullopt;
 }
 
 void RedundancyReporter::StartSurvey(QueryIterator query, const GroupReachability& reachability) {

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <span>
 
+#include "placement/zone_layout.h"
 #include "protocol/record.h"
 
 namespace stripecache {
@@ -26,6 +27,7 @@ struct Holding {
   int index = kNoChunk;    // The chunk that the node reported.
   bool has_room = true;    // Whether a chunk of the stripe fits into its free memory.
   bool may_evict = false;  // Whether it would evict for a chunk that no reachable node has.
+  ZoneIndex zone = 0;      // kMaxSlotCount for a chunk source in none of the members' zones.
 };
 
 struct StripePlan {
@@ -41,10 +43,14 @@ struct StripePlan {
   absl::InlinedVector<Restore, 4> restores;
   absl::InlinedVector<size_t, 4> duplicate_positions;
   std::array<uint8_t, kMaxChunkCount> surviving_positions{};  // For each of indexes_on_voters.
+  // With zones: the stripe is readable, but would not be without one of them.
+  bool depends_on_zone = false;
 };
 
 // `holdings` has the members in the order of the key's permutation, then the chunk sources.
-// Requires: each index is below stripe.GetChunkCount().
-StripePlan PlanStripe(const Stripe& stripe, std::span<const Holding> holdings);
+// Requires: each index is below stripe.GetChunkCount(). `zone_chunk_limit` is that of the
+// group's ZoneLayout.
+StripePlan PlanStripe(const Stripe& stripe, std::span<const Holding> holdings,
+                      size_t zone_chunk_limit = 0);
 
 }  // namespace stripecache

@@ -129,8 +129,9 @@ void ReadinessCheck::EndQueue(const Address& coordinator) {
 void ReadinessCheck::EvaluateSurvey(GroupIndex group, const RedundancySummary& summary) {
   if (summary.unsurveyed_group_count > 0) return;
   PendingGroup& state = pending_groups_->at(group);
-  const bool is_complete =
-      state.has_all_voters && summary.degraded_object_count + summary.lost_object_count == 0;
+  const bool is_complete = state.has_all_voters &&
+                           summary.degraded_object_count + summary.lost_object_count == 0 &&
+                           !summary.IsRestoringZoneLimit();
   // Lost objects are unreadable whatever the rollout does, and can stay for an unlimited time.
   const bool is_safe = state.has_spare_voter && summary.min_redundancy.value_or(1) >= 1;
   if (summary.repair_backlog_bytes < state.lowest_backlog_bytes) {

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "node/store/inventory_writer.h"
+#include "placement/zone_limits.h"
 
 namespace stripecache {
 namespace {
@@ -422,6 +423,12 @@ bool GroupStore::RelocateRange(size_t range_index, WorkBudget& budget) {
 bool GroupStore::IsMisplaced(std::string_view key, const EntryHeader& header) const {
   if (header.kind != RecordKind::kValue) return false;
   if (!slot_) return true;
+  // A stripe from before the zones were enabled may exceed their limit even in position.
+  if (slot_->zones.IsEnabled() &&
+      std::cmp_greater(header.stripe.GetChunkCount(),
+                       CountMaxChunks(slot_->zones, MakeSlotMask(slot_->slot_count)))) {
+    return true;
+  }
   const auto position = static_cast<uint8_t>(GetPermutedPosition(key, *slot_));
   return header.chunk_index ? header.chunk_index != position
                             : position < header.stripe.GetChunkCount();
