@@ -17,5 +17,4 @@ older markers. Keeping only the markers that all S sources have would drop real 
 the key's name. The records take at most 64 KiB; without its record, a directory raises as before. Test:
 `LossListingTest.NewMembersDoNotCopyTheMarkerOfAMemberThatMissedAPrefixDelete`.
 
-Both open triggers compare a file's creation time, or that of a delete, with the time of the loss. Versions cannot replace those clocks,
-because each group has its own, and the reset group's is lost.
+A merged marker compares a file's creation time, or that of a delete, with the time of the loss. A reset [needs no clock](../reset-order.md).

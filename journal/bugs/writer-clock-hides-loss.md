@@ -1,4 +1,4 @@
-# A wrong clock hides a reset (open)
+# A wrong clock hides a reset
 
 - **Found by:** review of the documents.
 - **Symptom:** A writer whose clock was an hour ahead continued after a reset had destroyed its files. Readers got only the later files.
@@ -12,9 +12,9 @@
   controller's wall time, and a node dates a reset by the later of the two clocks. A controller whose clock is ahead makes datasets raise that were written
   within that difference after a reset.
 - **Rejected:** The latest time that a process has ever read. Restarted nodes have none, and after one wrong step forward the controller would date every reset in the future.
-- **What stays:** The controller's clock and a node's are both behind. Only [clocks order](false-data-lost-error.md) a reset and the writes of other groups.
+- **Final fix:** That left the case in which the controller's clock and a node's are both behind. Records now have [a stamp from the map](../reset-order.md), and the clocks decide only for those of release 0.3.1.
 - **Fix for readers:** A process that has only read knows no difference. With a clock that was ahead, its open Zarr array took the chunks that a reset had destroyed with
   their metadata for fill values. It now remembers the creation time of the metadata instead of the time of its read, at the cost of one `stat` for each access to metadata
   (`test_open_array_raises_after_a_restart_of_all_nodes`).
 - **Test:** `test_append_after_a_restart_raises_if_the_clock_of_the_writer_is_ahead` and `LossListingTest.ValueOfAWriterWhoseClockIsAheadPrecedesALaterReset`.
-  `ResetClockTest` covers the nodes. `NodeClockKnownIssueTest` is expected to fail.
+  `ResetClockTest` covers the nodes.

@@ -69,9 +69,6 @@ class PythonStore final : public ClientStore {
     return RunAccess(options.scope == ListScope::kOneEntry ? "STAT" : operation, options.prefix,
                      [&] { return ClientStore::ListEntries(options); });
   }
-  Result<ObjectInfo> Stat(std::string_view key) override {
-    return RunAccess("STAT", key, [&] { return ClientStore::Stat(key); });
-  }
   Result<Value> Get(std::string_view key) override {
     return RunAccess("READ", key, [&] { return ClientStore::Get(key); });
   }
@@ -210,17 +207,20 @@ py::tuple ReadFile(MissClassifier& misses, PythonStore& store, const KeyText& ke
 }
 
 void DefineMissClassifierClass(py::module_& module) {
-  using State = std::vector<std::pair<KeyText, int64_t>>;
+  using State = std::vector<std::tuple<KeyText, int64_t, uint32_t, uint32_t, uint64_t>>;
   const auto get_state = [](const MissClassifier& self) {
     State state;
-    for (const auto& [directory, time] : self.ListCreationTimes())
-      state.emplace_back(ConvertKey(directory), time.count());
+    for (const auto& [directory, moment] : self.ListCreations()) {
+      const auto& [revision, generation_sum] = moment.stamp;
+      state.emplace_back(ConvertKey(directory), moment.time.count(), revision.term_hash,
+                         revision.number, generation_sum);
+    }
     return state;
   };
   const auto restore_state = [](const State& state) {
     auto misses = std::make_unique<MissClassifier>();
-    for (const auto& [directory, time_ns] : state)
-      misses->SetCreationTime(directory, Duration(time_ns));
+    for (const auto& [directory, time_ns, term_hash, number, generation_sum] : state)
+      misses->SetCreation(directory, {Duration(time_ns), {{term_hash, number}, generation_sum}});
     return misses;
   };
   py::class_<MissClassifier>(module, "MissClassifier")

@@ -23,7 +23,7 @@ py::object ConvertPage(Result<ListPage> outcome) {
 py::object ConvertListing(Result<Listing> outcome) {
   const Listing listing = GetValueOrRaise(std::move(outcome));
   py::list entries;
-  for (const auto& [key, kind, version, details] : listing.entries) {
+  for (const auto& [key, kind, version, details, map_stamp] : listing.entries) {
     entries.append(py::make_tuple(py::bytes(key), GetRecordKindName(kind), FormatVersion(version),
                                   details.size_bytes, ToSeconds(details.creation_time)));
   }
@@ -31,9 +31,10 @@ py::object ConvertListing(Result<Listing> outcome) {
   py::list deletes;
   for (const ListedKey& deleted : listing.deletes)
     deletes.append(py::make_tuple(py::bytes(deleted.key), FormatVersion(deleted.version)));
-  return py::make_tuple(entries, ToSeconds(listing.loss_times.direct_time),
-                        ToSeconds(listing.loss_times.nested_time), incomplete_directory, deletes,
-                        listing.is_settled && !listing.is_truncated);
+  LossTimes times = listing.loss_times;
+  times.RaiseTimes({listing.resets.latest_time, listing.resets.latest_time});
+  return py::make_tuple(entries, ToSeconds(times.direct_time), ToSeconds(times.nested_time),
+                        incomplete_directory, deletes, listing.is_settled && !listing.is_truncated);
 }
 
 }  // namespace

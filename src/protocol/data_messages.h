@@ -237,9 +237,10 @@ struct ReserveReply {
   Duration wall_time{0};  // The member's, since the Unix epoch.
   // The member has memory for a chunk of this size from each of its writers at once.
   uint64_t chunk_credit_bytes = 0;
+  MapStamp map_stamp;  // The member's.
 
   STRIPECACHE_FIELDS(previous_clock, is_lease_valid, kAppended, has_pending_commit, kAppended,
-                     wall_time, kAppended, chunk_credit_bytes)
+                     wall_time, kAppended, chunk_credit_bytes, kAppended, map_stamp)
 };
 
 // Raises the member's clock to at least `version`. Fails with kOverloaded.
@@ -432,9 +433,13 @@ struct ListReply {
   std::optional<std::string> incomplete_directory;
   // The member has had each listed record for at least this long. 0 from release 0.3.1.
   Duration min_record_age{0};
+  std::vector<MapStamp> map_stamps;  // One for each of `keys` if the scope has losses, or none.
+  MapRevision reset_revision;        // With reset_time, a GroupFailure.
+  uint64_t generation_sum = 0;       // The member's.
 
   STRIPECACHE_FIELDS(floor, keys, has_more, kAppended, details, loss_times, reset_time,
-                     incomplete_directory, kAppended, min_record_age)
+                     incomplete_directory, kAppended, min_record_age, kAppended, map_stamps,
+                     reset_revision, generation_sum)
 };
 
 inline constexpr size_t kMaxListedKeyCount = 512;

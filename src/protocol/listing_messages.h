@@ -38,9 +38,9 @@ struct IncompleteDirectory {
 
 struct GroupReset {
   uint16_t group = 0;
-  Duration time{0};  // As in ListReply.
+  GroupFailure failure;
 
-  STRIPECACHE_FIELDS(group, time)
+  STRIPECACHE_FIELDS(group, failure)
 };
 
 struct GroupVoteState {
@@ -68,7 +68,7 @@ struct ListGroupsReply {
   // One for each of listing.keys, which omit those bytes. The request's prefix precedes the first.
   std::vector<KeyOverlap> key_overlaps;
   // Covers all the groups. Its floor is the highest one, and `incomplete_directories` and `resets`
-  // replace two of its fields.
+  // replace three of its fields.
   ListReply listing;
 
   STRIPECACHE_FIELDS(vote_states, marked_group_mask, incomplete_directories, resets, key_overlaps,

@@ -52,8 +52,10 @@ struct LossPage {
   Duration reset_time{0};
   std::optional<LossCursor> next_cursor;
   std::vector<PrefixDelete> prefix_deletes;  // Only in the first page.
+  MapRevision reset_revision;                // With reset_time, a GroupFailure.
 
-  STRIPECACHE_FIELDS(keys, markers, reset_time, next_cursor, kAppended, prefix_deletes)
+  STRIPECACHE_FIELDS(keys, markers, reset_time, next_cursor, kAppended, prefix_deletes, kAppended,
+                     reset_revision)
 };
 
 struct ReadLossesRequest {

@@ -10,6 +10,7 @@
 #include "coding/checksum.h"
 #include "coding/reed_solomon.h"
 #include "common/serialization.h"
+#include "protocol/map_stamp.h"
 
 namespace stripecache {
 
@@ -89,9 +90,10 @@ struct RecordExtension {
   std::string content_type;
   uint32_t uncompressed_bytes = 0;  // 0 unless the value is compressed.
   StripeIdKind stripe_id_kind = StripeIdKind::kRandom;
+  MapStamp map_stamp;  // From the reservation.
 
   STRIPECACHE_FIELDS(creation_time, recompute_cost, content_type, kAppended, uncompressed_bytes,
-                     kAppended, stripe_id_kind)
+                     kAppended, stripe_id_kind, kAppended, map_stamp)
 };
 
 // Returns the defaults if `extension` is empty or malformed.

@@ -1,7 +1,5 @@
 // Listings that report the keys whose values expired or were lost, after their tombstones are gone.
 
-#include <gtest/gtest-spi.h>
-
 #include "client/listing/entry_list_operation.h"
 #include "client/write/delete_prefix_operation.h"
 #include "simulation/populated_cluster_fixture.h"
@@ -100,6 +98,7 @@ TEST_F(LossListingTest, LossesSurviveReloadsAndTheReplacementOfEveryMember) {
   }
   EXPECT_EQ(ListKinds(), expected_kinds);
   EXPECT_EQ(ListDataset().loss_times.direct_time, 0s);
+  EXPECT_FALSE(ListDataset().resets.HasReset());
 }
 
 TEST_F(LossListingTest, ResetCountsAsALossAtItsTimeEvenForLaterMembers) {
@@ -113,10 +112,9 @@ TEST_F(LossListingTest, ResetCountsAsALossAtItsTimeEvenForLaterMembers) {
     cluster->RestartNode(node);
     WaitForCheckpoints();
   }
-  const LossTimes times = ListDataset().loss_times;
-  EXPECT_GE(times.direct_time, start_time);
-  EXPECT_LT(times.direct_time, end_time);
-  EXPECT_EQ(times.nested_time, times.direct_time);
+  const Duration reset_time = ListDataset().resets.latest_time;
+  EXPECT_GE(reset_time, start_time);
+  EXPECT_LT(reset_time, end_time);
 }
 
 TEST_F(LossListingTest, ValueOfAWriterWhoseClockIsAheadPrecedesALaterReset) {
@@ -128,7 +126,7 @@ TEST_F(LossListingTest, ValueOfAWriterWhoseClockIsAheadPrecedesALaterReset) {
   EXPECT_GE(creation_time, start_time);
   for (SimulatedNode& node : cluster->GetNodes()) cluster->RestartNode(node);
   WaitForCheckpoints();
-  EXPECT_LE(creation_time, ListDataset().loss_times.direct_time);
+  EXPECT_LE(creation_time, ListDataset().resets.latest_time);
 }
 
 TEST_F(LossListingTest, ClockOfOneNodeDoesNotChangeTheCreationTime) {
@@ -143,40 +141,80 @@ TEST_F(LossListingTest, ClockOfOneNodeDoesNotChangeTheCreationTime) {
 
 class ResetClockTest : public LossListingTest {
  protected:
-  // Restarts all nodes without their memory. Returns whether the reset is dated before a value.
-  bool IsResetDatedTooEarly(size_t lagging_node_count, bool is_controller_lagging) {
+  // Returns the moment of a new value in the cluster's present state.
+  WriteMoment WriteValue(const std::string& key) {
+    WriteKey(key, RecordKind::kValue);
+    const ListEntry entry =
+        cluster->RunOperation<EntryListOperation>(*client, ListOptions{key, ListScope::kOneEntry})
+            ->entries.at(0);
+    return {entry.details.creation_time, entry.map_stamp};
+  }
+  // Restarts all nodes without their memory. Returns the moment of an earlier value.
+  WriteMoment ResetWithClocks(size_t shifted_node_count, bool is_controller_shifted,
+                              Duration shift = -1h) {
     StartCluster(7);
-    WriteKey("table/0", RecordKind::kValue);
-    const Duration creation_time = ListDataset().entries.at(0).details.creation_time;
-    if (is_controller_lagging) GetController().process->JumpWallClock(-1h);
+    const WriteMoment moment = WriteValue("table/0");
+    if (is_controller_shifted) GetController().process->JumpWallClock(shift);
     for (size_t index = 0; index < 7; ++index) {
       cluster->RestartNode(GetNode(index));
-      if (index < lagging_node_count) GetNode(index).process->JumpWallClock(-1h);
+      if (index < shifted_node_count) GetNode(index).process->JumpWallClock(shift);
     }
     WaitForCheckpoints();
-    const Duration loss_time = ListDataset().loss_times.direct_time;
-    EXPECT_GT(loss_time, 0s);
-    return loss_time < creation_time;
+    return moment;
   }
+  bool MayPrecedeReset(const WriteMoment& moment) { return ListDataset().resets.MayFollow(moment); }
 };
 
-TEST_F(ResetClockTest, ValuePrecedesAResetIfTheClockOfOneNodeIsBehind) {
-  EXPECT_FALSE(IsResetDatedTooEarly(1, /*is_controller_lagging=*/false));
+TEST_F(ResetClockTest, ValueWithoutAStampPrecedesAResetIfAnyClockIsRight) {
+  for (const auto& [node_count, is_controller_shifted] :
+       {std::pair(1, false), {7, false}, {0, true}})
+    EXPECT_TRUE(MayPrecedeReset({ResetWithClocks(node_count, is_controller_shifted).time}));
 }
 
-TEST_F(ResetClockTest, ValuePrecedesAResetOfNodesWhoseClocksWereSetBack) {
-  EXPECT_FALSE(IsResetDatedTooEarly(7, /*is_controller_lagging=*/false));
+TEST_F(ResetClockTest, OrdersValuesAndAResetAfterAllClocksWereSetBackOrForward) {
+  for (const Duration shift : {-1h, 1h}) {
+    EXPECT_TRUE(MayPrecedeReset(ResetWithClocks(7, /*is_controller_shifted=*/true, shift)));
+    EXPECT_FALSE(MayPrecedeReset(WriteValue("table/1")));
+  }
 }
 
-TEST_F(ResetClockTest, ValuePrecedesAResetIfTheClockOfTheControllerIsBehind) {
-  EXPECT_FALSE(IsResetDatedTooEarly(0, /*is_controller_lagging=*/true));
+TEST_F(ResetClockTest, OrderSurvivesANewTermAndASecondReset) {
+  const WriteMoment first = ResetWithClocks(7, /*is_controller_shifted=*/true);
+  cluster->RestartController(GetController());
+  WaitForCheckpoints();
+  const WriteMoment second = WriteValue("table/1");
+  ASSERT_NE(second.stamp.revision.term_hash, ListDataset().resets.stamp.revision.term_hash);
+  EXPECT_TRUE(MayPrecedeReset(first));
+  EXPECT_FALSE(MayPrecedeReset(second));
+  for (SimulatedNode& node : cluster->GetNodes()) {
+    cluster->RestartNode(node);
+    node.process->JumpWallClock(-2h);
+  }
+  WaitForCheckpoints();
+  EXPECT_TRUE(MayPrecedeReset(first));
+  EXPECT_TRUE(MayPrecedeReset(second));
+  EXPECT_FALSE(MayPrecedeReset(WriteValue("table/2")));
 }
 
-using NodeClockKnownIssueTest = ResetClockTest;
-
-TEST_F(NodeClockKnownIssueTest, ValuePrecedesAResetAfterAllClocksWereSetBack) {
-  const bool is_too_early = IsResetDatedTooEarly(7, /*is_controller_lagging=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_too_early), "is_too_early");
+TEST_F(ResetClockTest, MomentBetweenAFailureAndItsResetFollowsItAlsoAfterReloadsAndRestarts) {
+  StartCluster(16);
+  const WriteMoment before = WriteValue("table/0");
+  for (size_t index = 0; index < 12; ++index) cluster->RestartNode(GetNode(index));
+  for (size_t index = 12; index < 16; ++index) GetNode(index).process->Pause();
+  GetNetwork().RunFor(60s);
+  ASSERT_EQ(GetNetwork().GetCounter("controller.group_reset"), 0);
+  const WriteMoment between{.stamp = GetNode(0).GetGroups().GetMapStamp()};
+  for (size_t index = 12; index < 16; ++index) cluster->RestartNode(GetNode(index));
+  WaitForCheckpoints();
+  EXPECT_FALSE(MayPrecedeReset(between));
+  for (SimulatedNode& node : cluster->GetNodes())
+    cluster->RestartNode(node, node.StopWithMemory(/*is_reload=*/true));
+  for (SimulatedNode& node : cluster->GetNodes()) {
+    cluster->RestartNode(node);
+    WaitForCheckpoints();
+  }
+  EXPECT_FALSE(MayPrecedeReset(between));
+  EXPECT_TRUE(MayPrecedeReset(before));
 }
 
 TEST_F(LossListingTest, DelayedResetIsDatedByTheRestartsThatEndedTheQuorum) {
@@ -188,7 +226,7 @@ TEST_F(LossListingTest, DelayedResetIsDatedByTheRestartsThatEndedTheQuorum) {
   ASSERT_EQ(GetNetwork().GetCounter("controller.group_reset"), 0);
   for (size_t index = 12; index < 16; ++index) cluster->RestartNode(GetNode(index));
   WaitForCheckpoints();
-  const Duration loss_time = ListDataset().loss_times.direct_time;
+  const Duration loss_time = ListDataset().resets.latest_time;
   EXPECT_GE(loss_time, start_time);
   EXPECT_LT(loss_time, start_time + 10s);
 }

@@ -30,4 +30,6 @@ Duration ClientStore::GetWallTime() {
   return client_.GetCallRunner().GetCorrectedWallTime().time_since_epoch();
 }
 
+MapStamp ClientStore::GetWriteStamp() { return client_.GetCallRunner().GetWriteStamp(); }
+
 }  // namespace stripecache

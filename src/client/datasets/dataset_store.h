@@ -15,7 +15,6 @@ class DatasetStore {
   virtual ~DatasetStore() = default;
 
   virtual Result<Listing> ListEntries(const ListOptions& options) = 0;
-  virtual Result<ObjectInfo> Stat(std::string_view key) = 0;
   virtual Result<Value> Get(std::string_view key) = 0;
   virtual Status Delete(std::string_view key) = 0;
   virtual Status DeletePrefix(std::string_view prefix) = 0;
@@ -23,6 +22,8 @@ class DatasetStore {
   virtual Status CreateLostFile(std::string_view key) = 0;
   // Returns the time since the Unix epoch, comparable with the nodes' times of losses.
   virtual Duration GetWallTime() = 0;
+  // Returns that of a recent write, or zero.
+  virtual MapStamp GetWriteStamp() = 0;
 };
 
 // Those of a value that has expired before any read can reach it, and so is a lost file.
@@ -33,7 +34,6 @@ class ClientStore : public DatasetStore {
   explicit ClientStore(Client client) : client_(std::move(client)) {}
 
   Result<Listing> ListEntries(const ListOptions& options) override;
-  Result<ObjectInfo> Stat(std::string_view key) override { return client_.Stat(key); }
   Result<Value> Get(std::string_view key) override { return client_.Get(key); }
   Status Delete(std::string_view key) override { return client_.Delete(key); }
   Status DeletePrefix(std::string_view prefix) override {
@@ -41,6 +41,7 @@ class ClientStore : public DatasetStore {
   }
   Status CreateLostFile(std::string_view key) override;
   Duration GetWallTime() override;
+  MapStamp GetWriteStamp() override;
 
  private:
   const Client client_;

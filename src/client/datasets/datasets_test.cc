@@ -57,7 +57,7 @@ class FakeStore final : public DatasetStore {
     if (on_listing) on_listing(listing);
     return listing;
   }
-  Result<ObjectInfo> Stat(std::string_view key) override {
+  Result<ObjectInfo> Stat(std::string_view key) {
     ASSIGN_OR_RETURN(const Value value, Get(key));
     return value.info;
   }
@@ -88,6 +88,7 @@ class FakeStore final : public DatasetStore {
     return {};
   }
   Duration GetWallTime() override { return std::chrono::hours(++hour_count_); }
+  MapStamp GetWriteStamp() override { return {}; }
 
   Status SetValue(const std::string& key, std::string value = "") {
     const std::lock_guard lock(mutex_);

@@ -21,10 +21,10 @@ Result<FileListing> ListFiles(DatasetStore& store, const ListOptions& options) {
   ASSIGN_OR_RETURN(Listing listing, store.ListEntries(options));
   std::vector<ListedFile> files;
   files.reserve(listing.entries.size());
-  for (auto& [key, kind, version, details] : listing.entries) {
+  for (auto& [key, kind, version, details, map_stamp] : listing.entries) {
     files.push_back(kind == RecordKind::kValue
                         ? ListedFile{std::move(key), "", details.size_bytes, FormatVersion(version),
-                                     details.creation_time}
+                                     details.creation_time, /*is_absent=*/false, map_stamp}
                         : ListedFile{std::move(key), GetRecordKindName(kind)});
   }
   return FileListing{options.prefix,
@@ -33,7 +33,8 @@ Result<FileListing> ListFiles(DatasetStore& store, const ListOptions& options) {
                      std::move(listing.incomplete_directory),
                      std::move(listing.deletes),
                      listing.is_truncated,
-                     listing.is_settled};
+                     listing.is_settled,
+                     listing.resets};
 }
 
 // Returns the files that `later` lacks, and that may have existed between the two listings.
@@ -56,18 +57,18 @@ std::vector<ListedFile> ListRemovedFiles(const FileListing& earlier, const FileL
 
 }  // namespace
 
-Duration FileListing::GetOldestWriteTime() const {
-  Duration time = Duration::max();
-  for (const ListedFile& file : files) time = std::min(time, file.creation_time);
-  return time;
+bool FileListing::MayHaveLossAfter(const WriteMoment& write, bool includes_nested) const {
+  const Duration loss_time =
+      std::max(loss_times.direct_time, includes_nested ? loss_times.nested_time : Duration(0));
+  return (loss_time > Duration(0) && write.time <= loss_time) || resets.MayFollow(write);
 }
 
 bool FileListing::MayLackFiles(bool includes_nested) const {
   if (incomplete_directory && (includes_nested || *incomplete_directory == GetParentPrefix(prefix)))
     return true;
-  const Duration loss_time =
-      std::max(loss_times.direct_time, includes_nested ? loss_times.nested_time : Duration(0));
-  return loss_time > Duration(0) && GetOldestWriteTime() <= loss_time;
+  return HasLossTime() && std::ranges::any_of(files, [&](const ListedFile& file) {
+           return MayHaveLossAfter(file.GetWriteMoment(), includes_nested);
+         });
 }
 
 bool FileListing::IsIncomplete(bool is_recursive) const {
@@ -88,7 +89,8 @@ std::optional<FileListing> FileListing::SelectPrefix(std::string_view selected_p
   FileListing selection{.prefix = std::string(selected_prefix),
                         .loss_times = loss_times,
                         .incomplete_directory = incomplete_directory,
-                        .is_settled = is_settled};
+                        .is_settled = is_settled,
+                        .resets = resets};
   for (auto file = std::ranges::lower_bound(files, selection.prefix, {}, &ListedFile::key);
        file != files.end() && file->key.starts_with(selected_prefix); ++file) {
     selection.files.push_back(*file);

@@ -26,7 +26,9 @@ struct ListedFile {
   Duration creation_time{0};  // 0 for a lost file.
   // A target that an unfinished copy has neither written nor marked as lost.
   bool is_absent = false;
+  MapStamp map_stamp;
 
+  WriteMoment GetWriteMoment() const { return {creation_time, map_stamp}; }
   bool IsLost() const { return !miss_reason.empty(); }
   // These include the files that a copy or delete has marked as lost.
   bool IsExpired() const { return miss_reason == "expired"; }
@@ -43,14 +45,16 @@ struct FileListing {
   std::vector<ListedKey> deletes;
   bool is_truncated = false;
   bool is_settled = false;
+  ResetSummary resets;
   // The files of the unfinished operations that have a manifest. Only FetchDatasetListing sets it.
   KeySet unfinished_keys;
 
   bool HasLossTime() const {
-    return loss_times.direct_time > Duration(0) || loss_times.nested_time > Duration(0);
+    return loss_times.direct_time > Duration(0) || loss_times.nested_time > Duration(0) ||
+           resets.HasReset();
   }
-  // Returns Duration::max() if there is no file.
-  Duration GetOldestWriteTime() const;
+  // Whether a loss that left no name may have followed `write`.
+  bool MayHaveLossAfter(const WriteMoment& write, bool includes_nested = false) const;
   // Whether files may have been lost with their names. A loss that is not certain to be in this
   // directory counts if a file predates it.
   bool MayLackFiles(bool includes_nested = true) const;

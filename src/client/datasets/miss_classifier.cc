@@ -31,8 +31,8 @@ Result<FileRead> MissClassifier::ReadFile(DatasetStore& store, std::string_view 
     ASSIGN_OR_RETURN(const FileListing entry, FetchEntry(store, key));
     if (entry.files.empty()) {
       if (IsPlaceholder(key)) return DescribeLoss(key, "lost");
-      if (const Duration loss_time = entry.loss_times.direct_time; loss_time > Duration(0)) {
-        ASSIGN_OR_RETURN(const bool may_be_lost, IsInOlderZarr(store, key, loss_time));
+      if (entry.HasLossTime()) {
+        ASSIGN_OR_RETURN(const bool may_be_lost, IsInOlderZarr(store, entry));
         if (may_be_lost) return DescribeLoss(key, "lost, or never written");
       }
       RecordMiss(key);
@@ -46,11 +46,10 @@ Result<FileRead> MissClassifier::ReadFile(DatasetStore& store, std::string_view 
 
 Status MissClassifier::RecordAccess(DatasetStore& store, std::string_view key) {
   if (!IsZarrMetadata(key)) return {};
-  // Unlike this process's clock, the creation time is comparable with the time of a loss.
-  const Result<ObjectInfo> info = store.Stat(key);
-  if (info.GetCode() != StatusCode::kMiss) RETURN_IF_ERROR(info.GetStatus());
-  SetCreationTime(GetParentDirectory(key),
-                  info.IsOk() ? info->creation_time.time_since_epoch() : Duration(0));
+  // Unlike this process's clock, the record is comparable with a loss.
+  ASSIGN_OR_RETURN(const FileListing entry, FetchEntry(store, key));
+  SetCreation(GetParentDirectory(key),
+              entry.files.empty() ? WriteMoment() : entry.files.front().GetWriteMoment());
   return {};
 }
 
@@ -67,23 +66,23 @@ int MissClassifier::TakeMissCount(std::string_view key) {
 
 bool MissClassifier::IsInOpenedZarr(std::string_view key) const {
   return std::ranges::any_of(ListAncestors(key), [this](std::string_view directory) {
-    return FindTime(creation_times_, directory).has_value();
+    return FindCreation(directory).has_value();
   });
 }
 
-MissClassifier::CreationTimes MissClassifier::ListCreationTimes() const {
+MissClassifier::Creations MissClassifier::ListCreations() const {
   const std::lock_guard lock(mutex_);
-  return creation_times_.ListEntries("");
+  return creations_.ListEntries("");
 }
 
-void MissClassifier::SetCreationTime(std::string_view directory, Duration time) {
+void MissClassifier::SetCreation(std::string_view directory, const WriteMoment& moment) {
   const std::lock_guard lock(mutex_);
-  creation_times_.SetValue(directory, time);
+  creations_.SetValue(directory, moment);
 }
 
 // Zarr never lists its chunks, and replaces a missing one with the fill value.
-Result<bool> MissClassifier::IsInOlderZarr(DatasetStore& store, std::string_view key,
-                                           Duration loss_time) {
+Result<bool> MissClassifier::IsInOlderZarr(DatasetStore& store, const FileListing& entry) {
+  const std::string_view key = entry.prefix;
   for (const std::string_view directory : ListAncestors(key)) {
     for (const std::string_view name : kZarrMetadataNames) {
       const Result<FileListing> metadata = FetchEntry(store, fmt::format("{}/{}", directory, name));
@@ -91,11 +90,11 @@ Result<bool> MissClassifier::IsInOlderZarr(DatasetStore& store, std::string_view
       if (metadata.GetCode() == StatusCode::kUnauthenticated) break;
       RETURN_IF_ERROR(metadata.GetStatus());
       if (metadata->files.empty()) continue;
-      if (metadata->GetOldestWriteTime() <= loss_time) return true;
-      return MayPredateLoss(store, directory, loss_time);
+      if (entry.MayHaveLossAfter(metadata->files.front().GetWriteMoment())) return true;
+      return MayPredateLoss(store, directory, entry);
     }
-    const std::optional<Duration> creation_time = FindTime(creation_times_, directory);
-    if (!IsZarrDocument(key) && creation_time && *creation_time <= loss_time) return true;
+    const std::optional<WriteMoment> creation = FindCreation(directory);
+    if (!IsZarrDocument(key) && creation && entry.MayHaveLossAfter(*creation)) return true;
   }
   if (GetParentDirectory(key).empty() || !IsZarrMetadata(key)) return false;
   // Zarr would create an empty array instead of one that has lost all its files.
@@ -105,21 +104,31 @@ Result<bool> MissClassifier::IsInOlderZarr(DatasetStore& store, std::string_view
 }
 
 Result<bool> MissClassifier::MayPredateLoss(DatasetStore& store, std::string_view directory,
-                                            Duration loss_time) {
-  if (FindTime(oldest_write_times_, directory).value_or(Duration(0)) > loss_time) return false;
+                                            const FileListing& entry) {
+  const auto may_predate_loss = [&](const std::pair<const MapStamp, Duration>& write) {
+    return entry.MayHaveLossAfter({write.second, write.first});
+  };
+  {
+    const std::lock_guard lock(mutex_);
+    const auto writes = earliest_writes_.FindValue(directory);
+    if (writes && std::ranges::none_of(*writes, may_predate_loss)) return false;
+  }
   ASSIGN_OR_RETURN(const FileListing listing, FetchListing(store, {fmt::format("{}/", directory)}));
   if (listing.incomplete_directory) return true;
   if (listing.files.empty()) return false;
-  const Duration oldest_time = listing.GetOldestWriteTime();
+  std::map<MapStamp, Duration> writes;
+  for (const ListedFile& file : listing.files) {
+    Duration& time = writes.try_emplace(file.map_stamp, file.creation_time).first->second;
+    time = std::min(time, file.creation_time);
+  }
   const std::lock_guard lock(mutex_);
-  oldest_write_times_.SetValue(directory, oldest_time);
-  return oldest_time <= loss_time;
+  earliest_writes_.SetValue(directory, writes);
+  return std::ranges::any_of(writes, may_predate_loss);
 }
 
-std::optional<Duration> MissClassifier::FindTime(const RecentMap<Duration>& times,
-                                                 std::string_view directory) const {
+std::optional<WriteMoment> MissClassifier::FindCreation(std::string_view directory) const {
   const std::lock_guard lock(mutex_);
-  return times.FindValue(directory);
+  return creations_.FindValue(directory);
 }
 
 }  // namespace stripecache

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <mutex>
 #include <optional>
 #include <string_view>
@@ -23,7 +24,7 @@ struct FileRead {
 // Thread-safe, and holds no lock during a call of `store` or `read`.
 class MissClassifier {
  public:
-  using CreationTimes = std::vector<RecentMap<Duration>::Entry>;
+  using Creations = std::vector<RecentMap<WriteMoment>::Entry>;
 
   // `read` is a get or stat of `key`, and runs again if a listing contradicts its kMiss.
   Result<FileRead> ReadFile(DatasetStore& store, std::string_view key,
@@ -37,20 +38,21 @@ class MissClassifier {
   bool IsInOpenedZarr(std::string_view key) const;
 
   // By the directory of the metadata. They let a copy in another process continue to read.
-  CreationTimes ListCreationTimes() const;
-  void SetCreationTime(std::string_view directory, Duration time);
+  Creations ListCreations() const;
+  void SetCreation(std::string_view directory, const WriteMoment& moment);
 
  private:
-  Result<bool> IsInOlderZarr(DatasetStore& store, std::string_view key, Duration loss_time);
-  Result<bool> MayPredateLoss(DatasetStore& store, std::string_view directory, Duration loss_time);
-  std::optional<Duration> FindTime(const RecentMap<Duration>& times,
-                                   std::string_view directory) const;
+  // `entry` is the listing of a missing key.
+  Result<bool> IsInOlderZarr(DatasetStore& store, const FileListing& entry);
+  Result<bool> MayPredateLoss(DatasetStore& store, std::string_view directory,
+                              const FileListing& entry);
+  std::optional<WriteMoment> FindCreation(std::string_view directory) const;
 
   mutable std::mutex mutex_;  // Guards the fields below.
-  // Lower bounds, by the directory of a Zarr array or group.
-  RecentMap<Duration> oldest_write_times_;
+  // By the directory of a Zarr array or group: the earliest write with each stamp.
+  RecentMap<std::map<MapStamp, Duration>> earliest_writes_;
   // By the same directories. An open array needs no metadata, which may be lost as well.
-  RecentMap<Duration> creation_times_;
+  RecentMap<WriteMoment> creations_;
   RecentMap<int> miss_counts_;
 };
 

@@ -11,6 +11,11 @@ namespace {
 // Neither a reset nor the loss of a file and then of its name fits between closer writes.
 constexpr Duration kMinLossTime = std::chrono::milliseconds(50);
 
+// A concurrent write may have supplied the stamp, so the clocks must also exclude a reset.
+bool MayHaveLostWrite(const FileListing& entry, const WriteMoment& write) {
+  return entry.MayHaveLossAfter(write) || entry.MayHaveLossAfter({write.time});
+}
+
 }  // namespace
 
 Result<std::vector<std::string>> WriteHistory::FinishWrite(
@@ -18,14 +23,15 @@ Result<std::vector<std::string>> WriteHistory::FinishWrite(
     std::chrono::steady_clock::time_point start_time) {
   // The write has measured how far this clock is ahead of the nodes', which date the losses.
   const Duration now = store.GetWallTime();
-  const FileWrite write(key, now - (std::chrono::steady_clock::now() - start_time));
+  const FileWrite write(
+      key, WriteMoment{now - (std::chrono::steady_clock::now() - start_time), store.GetWriteStamp()});
   // Zarr looks for metadata once to create it, and more often to open or else create it.
   if (misses.TakeMissCount(key) == 1) RemoveDirectory(GetParentDirectory(key));
   RETURN_IF_ERROR(FindSuspectKeys(store, key));
   std::vector<std::string> forgotten_keys;
-  for (const auto& [suspect_key, write_time] : ListSuspectWrites(key)) {
+  for (const auto& [suspect_key, moment] : ListSuspectWrites(key)) {
     ASSIGN_OR_RETURN(const FileListing entry, FetchEntry(store, suspect_key));
-    if (entry.files.empty() && write_time <= entry.loss_times.direct_time) {
+    if (entry.files.empty() && MayHaveLostWrite(entry, moment)) {
       forgotten_keys.push_back(suspect_key);
     } else {
       const std::lock_guard lock(mutex_);
@@ -47,7 +53,7 @@ void WriteHistory::RemoveKey(std::string_view key) {
 std::vector<std::string> WriteHistory::RemovePrefix(std::string_view prefix) {
   const std::lock_guard lock(mutex_);
   std::vector<std::string> keys;
-  for (auto& [key, start_time] : start_times_.ListEntries(prefix)) {
+  for (auto& [key, moment] : writes_.ListEntries(prefix)) {
     EraseKey(key);
     keys.push_back(std::move(key));
   }
@@ -64,26 +70,26 @@ std::vector<std::string> WriteHistory::RemoveDirectory(std::string_view director
 
 Status WriteHistory::FindSuspectKeys(DatasetStore& store, std::string_view key) {
   // The outermost directory of each write includes the others.
-  std::map<FileWrite, std::string_view> directories;
+  std::map<std::string, std::pair<WriteMoment, std::string_view>> directories;
   for (const std::string_view directory : ListAncestors(key)) {
     const std::lock_guard lock(mutex_);
     if (const auto writes = directories_.FindValue(directory))
-      directories[writes->last_write] = directory;
+      directories[writes->last_write.first] = {writes->last_write.second, directory};
   }
-  for (const auto& [write, directory] : directories) {
-    const auto& [last_key, start_time] = write;
-    if (std::chrono::abs(store.GetWallTime() - start_time) <= kMinLossTime) continue;
+  for (const auto& [last_key, write] : directories) {
+    const auto& [moment, directory] = write;
+    if (std::chrono::abs(store.GetWallTime() - moment.time) <= kMinLossTime) continue;
     ASSIGN_OR_RETURN(const FileListing entry, FetchEntry(store, last_key));
-    if (start_time > entry.loss_times.direct_time || entry.MayLackFiles()) continue;
+    if (!MayHaveLostWrite(entry, moment) || entry.MayLackFiles()) continue;
     const std::string prefix = fmt::format("{}/", directory);
     // A token may lack the outer directory. Each of its writes is then checked alone.
     Result<FileListing> listing = FetchListing(store, {prefix});
     if (listing.GetCode() == StatusCode::kUnauthenticated) listing = FileListing();
     RETURN_IF_ERROR(listing.GetStatus());
     const std::lock_guard lock(mutex_);
-    for (const auto& [written_key, write_time] : start_times_.ListEntries(prefix)) {
+    for (const auto& [written_key, written_moment] : writes_.ListEntries(prefix)) {
       if (!std::ranges::binary_search(listing->files, written_key, {}, &ListedFile::key))
-        suspect_writes_.SetValue(written_key, write_time);
+        suspect_writes_.SetValue(written_key, written_moment);
     }
   }
   return {};
@@ -100,7 +106,7 @@ std::vector<WriteHistory::FileWrite> WriteHistory::ListSuspectWrites(std::string
 
 void WriteHistory::RecordWrite(const FileWrite& write) {
   const std::lock_guard lock(mutex_);
-  start_times_.SetValue(write.first, write.second);
+  writes_.SetValue(write.first, write.second);
   for (const std::string_view directory : ListAncestors(write.first))
     directories_.SetValue(directory, {write, !directories_.FindValue(directory)});
 }
@@ -111,7 +117,7 @@ bool WriteHistory::IsSameDataset(std::string_view lost_key, std::string_view key
   for (const std::string_view directory : ListAncestors(key)) {
     if (!lost_key.starts_with(key.substr(0, directory.size() + 1))) continue;
     for (const std::string_view name : kZarrMetadataNames) {
-      if (start_times_.FindValue(fmt::format("{}/{}", directory, name))) return true;
+      if (writes_.FindValue(fmt::format("{}/{}", directory, name))) return true;
     }
   }
   const std::optional<std::string_view> lost_table = GetHivePrefix(lost_key);
@@ -121,7 +127,7 @@ bool WriteHistory::IsSameDataset(std::string_view lost_key, std::string_view key
 }
 
 void WriteHistory::EraseKey(std::string_view key) {
-  start_times_.TakeValue(key);
+  writes_.TakeValue(key);
   suspect_writes_.TakeValue(key);
   // Saves the lookup of the last write when a partition is replaced.
   const auto writes = directories_.FindValue(GetParentDirectory(key));

@@ -32,8 +32,8 @@ class WriteHistory {
   std::vector<std::string> RemoveDirectory(std::string_view directory);
 
  private:
-  // A key, and the wall time at the start of its write.
-  using FileWrite = RecentMap<Duration>::Entry;
+  // A key, and the wall time at the start of its write, with the stamp at its end.
+  using FileWrite = RecentMap<WriteMoment>::Entry;
 
   struct DirectoryWrites {
     FileWrite last_write;  // At any depth. Its file may have been deleted.
@@ -50,10 +50,10 @@ class WriteHistory {
   void EraseKey(std::string_view key);
 
   std::mutex mutex_;  // Guards the fields below.
-  RecentMap<Duration> start_times_;
+  RecentMap<WriteMoment> writes_;
   RecentMap<DirectoryWrites> directories_;
-  // The writes that may have been lost with their names. A subset of `start_times_`.
-  RecentMap<Duration> suspect_writes_;
+  // The writes that may have been lost with their names. A subset of `writes_`.
+  RecentMap<WriteMoment> suspect_writes_;
 };
 
 }  // namespace stripecache

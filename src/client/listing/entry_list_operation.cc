@@ -82,6 +82,11 @@ void EntryListOperation::HandlePage(PageMerger& merger) {
     entries.resize(std::min<uint64_t>(entries.size(), limit));
     listing_.is_settled &=
         environment_.GetTime() - page_options_.listing_start_time < kMaxSettledTime;
+    // Only the view is certain to have the generations of all listed groups. A single entry has
+    // not updated the other groups, so it prefers its members' sum.
+    uint64_t& generation_sum = listing_.resets.stamp.generation_sum;
+    if (options_.scope != ListScope::kOneEntry) generation_sum = 0;
+    generation_sum = std::max(generation_sum, state_.view.GetGenerationSum());
     return Finish(std::move(listing_));
   }
   // A member that has missed many deletes would end each page at its next outdated value.

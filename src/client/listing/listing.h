@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "client/listing/loss_order.h"
 #include "protocol/listing_messages.h"
 
 namespace stripecache {
@@ -34,11 +35,12 @@ struct ListEntry {
   RecordKind kind = RecordKind::kValue;
   Version version;
   ListedDetails details;  // Not for ListScope::kKeys.
+  MapStamp map_stamp;     // Only if the scope has losses.
 };
 
 struct Listing {
   std::vector<ListEntry> entries;                   // Sorted by key.
-  LossTimes loss_times;                             // Includes the resets of groups.
+  LossTimes loss_times;                             // Without the resets.
   std::optional<std::string> incomplete_directory;  // As in ListReply.
   // The tombstones of recent deletes, in no order. Only if the scope has losses.
   std::vector<ListedKey> deletes;
@@ -48,6 +50,7 @@ struct Listing {
   // reflects
   // each write that preceded one of those, as a snapshot would.
   bool is_settled = true;
+  ResetSummary resets;
 };
 
 }  // namespace stripecache

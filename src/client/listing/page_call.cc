@@ -292,7 +292,8 @@ void PageCall::HandleQuorumReplies(GroupIndex group, const std::vector<ListReply
     if (reply.incomplete_directory)
       converted.incomplete_directories.push_back({*reply.incomplete_directory, GetGroupBit(group)});
     if (reply.reset_time > 0s)
-      converted.resets.push_back({static_cast<uint16_t>(group), reply.reset_time});
+      converted.resets.push_back(
+          {static_cast<uint16_t>(group), {reply.reset_time, reply.reset_revision}});
     reports.replies.push_back(&converted);
     for (size_t index = 0; index < reply.keys.size(); ++index)
       reports.keys.push_back({&converted.listing, index});

@@ -18,6 +18,8 @@ ListEntry MakeEntry(const KeyReport& report) {
     entry.details = report.reply->details[report.index];
     entry.kind = entry.details.kind;
   }
+  if (report.index < report.reply->map_stamps.size())
+    entry.map_stamp = report.reply->map_stamps[report.index];
   return entry;
 }
 
@@ -31,6 +33,7 @@ bool IsLoss(const KeyReport& report) {
 
 void PageMerger::AddReply(const ListReply& reply, Duration elapsed_time) {
   listing_.loss_times.RaiseTimes(reply.loss_times);
+  listing_.resets.stamp.RaiseTo({.generation_sum = reply.generation_sum});
   if (reply.keys.empty()) return;
   if (reply.min_record_age < elapsed_time) listing_.is_settled = false;
   if (reply.has_more && (!last_key_ || reply.keys.back().key < *last_key_))
@@ -124,12 +127,11 @@ bool PageMerger::ResolveKey(std::span<const KeyReport> reports, const GroupRepor
 void PageMerger::MergeUnnamedLosses(const GroupConfiguration& configuration,
                                     const GroupReports& reports) {
   const uint64_t group_bit = GetGroupBit(configuration.group);
-  // Each member reports when it learned of the reset, so the earliest report is the most exact.
-  Duration reset_time = Duration::max();
+  GroupFailure failure;
   const std::string* directory = nullptr;
   for (const ListGroupsReply* reply : reports.replies) {
     for (const GroupReset& reset : reply->resets) {
-      if (reset.group == configuration.group) reset_time = std::min(reset_time, reset.time);
+      if (reset.group == configuration.group) failure.MergeReport(reset.failure);
     }
     for (const IncompleteDirectory& incomplete : reply->incomplete_directories) {
       // The directory of the prefix precedes its subdirectories.
@@ -139,7 +141,7 @@ void PageMerger::MergeUnnamedLosses(const GroupConfiguration& configuration,
       }
     }
   }
-  if (reset_time != Duration::max()) listing_.loss_times.RaiseTimes({reset_time, reset_time});
+  listing_.resets.AddFailure(failure);
   if (directory == nullptr) return;
 
   // Every member learns of a loss, but up to S - 1 miss the delete or rewrite that ends it. A

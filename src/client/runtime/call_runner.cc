@@ -161,6 +161,13 @@ WallTime CallRunner::GetCorrectedWallTime() {
   return process.IsOk() ? now - (*process)->main_loop.state->clock_skew.load() : now;
 }
 
+MapStamp CallRunner::GetWriteStamp() {
+  const Result<const ProcessState*> process = GetProcessState();
+  if (!process.IsOk()) return {};
+  const ClientState& state = *(*process)->main_loop.state;
+  return {state.write_revision, state.write_generation_sum};
+}
+
 std::map<std::string, uint64_t> CallRunner::GetCounters() {
   const Result<const ProcessState*> process = GetProcessState();
   if (!process.IsOk()) return {};

@@ -77,6 +77,8 @@ class CallRunner {
   std::map<std::string, uint64_t> GetCounters();
   // Returns the creation time of a value that is set now.
   WallTime GetCorrectedWallTime();
+  // Returns that of a recent write, or zero before the first.
+  MapStamp GetWriteStamp();
 
  private:
   struct ProcessState {

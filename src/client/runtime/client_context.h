@@ -73,6 +73,9 @@ struct ClientState {
   OutageMonitor outages;
   // How far the wall clock was ahead of the nodes' at the last write. Any thread may read it.
   std::atomic<Duration> clock_skew{0s};
+  // The MapStamp of the last write. Any thread may read them.
+  std::atomic<MapRevision> write_revision{MapRevision()};
+  std::atomic<uint64_t> write_generation_sum{0};
 };
 
 // The referents must outlive the operations that use the context.

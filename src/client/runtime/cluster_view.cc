@@ -47,6 +47,11 @@ bool ClusterView::AdoptMap(ClusterMap map, const std::map<GroupIndex, Epoch>& fa
   feature_level_ = is_new_cluster ? map.feature_level : std::max(feature_level_, map.feature_level);
   controllers_ = std::move(map.controllers);
   nodes_ = std::move(map.nodes);
+  // The groups beyond the new cluster's have no part in its sum.
+  if (is_new_cluster) generation_sum_ = 0;
+  for (size_t group = 0; is_new_cluster && group < std::min(groups_.size(), map.groups.size());
+       ++group)
+    generation_sum_ += groups_[group]->generation;
   groups_.resize(std::max(groups_.size(), map.groups.size()));
   bool has_changed = false;
   for (GroupConfiguration& configuration : map.groups) {
@@ -55,7 +60,7 @@ bool ClusterView::AdoptMap(ClusterMap map, const std::map<GroupIndex, Epoch>& fa
     if (is_new_cluster || known->epoch < configuration.epoch ||
         (failing != failing_epochs.end() && failing->second == known->epoch &&
          *known != configuration)) {
-      known = std::make_shared<GroupConfiguration>(std::move(configuration));
+      ReplaceConfiguration(known, std::make_shared<GroupConfiguration>(std::move(configuration)));
       has_changed = true;
     }
   }
@@ -67,8 +72,15 @@ ConfigurationPointer ClusterView::MergeConfiguration(GroupConfiguration configur
   ConfigurationPointer& known = groups_[configuration.group];
   if (known->epoch == configuration.epoch) return known;
   auto shared = std::make_shared<GroupConfiguration>(std::move(configuration));
-  if (known->epoch < shared->epoch) known = shared;
+  if (known->epoch < shared->epoch) ReplaceConfiguration(known, shared);
   return shared;
+}
+
+void ClusterView::ReplaceConfiguration(ConfigurationPointer& known,
+                                       ConfigurationPointer configuration) {
+  if (known) generation_sum_ -= known->generation;
+  generation_sum_ += configuration->generation;
+  known = std::move(configuration);
 }
 
 }  // namespace stripecache

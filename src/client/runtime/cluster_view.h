@@ -23,6 +23,8 @@ class ClusterView {
   ConfigurationPointer GetConfiguration(GroupIndex group) const;
   // Returns the address of `member` if the map does not list its incarnation.
   std::string GetNodeId(const Member& member) const;
+  // See MapStamp.
+  uint64_t GetGenerationSum() const { return generation_sum_; }
   size_t GetNodeCount() const { return nodes_.size(); }
   const std::vector<Address>& GetControllers() const { return controllers_; }
   // Returns the controllers and a few nodes that `random` selects, or nothing without a map.
@@ -40,12 +42,14 @@ class ClusterView {
 
  private:
   bool AdoptMap(ClusterMap map, const std::map<GroupIndex, Epoch>& failing_epochs);
+  void ReplaceConfiguration(ConfigurationPointer& known, ConfigurationPointer configuration);
 
   std::optional<ClusterParameters> parameters_;
   FeatureLevel feature_level_ = FeatureLevel::kLevel1;
   std::vector<Address> controllers_;
   std::vector<NodeInfo> nodes_;
   std::vector<ConfigurationPointer> groups_;
+  uint64_t generation_sum_ = 0;
 };
 
 }  // namespace stripecache

@@ -56,6 +56,15 @@ Duration EstimateClockSkew(WallTime request_time, const std::vector<ReserveReply
   return skews.size() > replies.size() / 2 ? skews[replies.size() / 2] : 0s;
 }
 
+// The view alone can lack a reset for any time, so the stamp is unknown with nodes of release
+// 0.3.1.
+MapStamp MakeWriteStamp(const std::vector<ReserveReply>& replies, uint64_t view_generation_sum) {
+  MapStamp stamp;
+  for (const ReserveReply& reply : replies) stamp.RaiseTo(reply.map_stamp);
+  if (stamp.IsKnown()) stamp.RaiseTo({.generation_sum = view_generation_sum});
+  return stamp;
+}
+
 }  // namespace
 
 Status ValidateWrite(const Write& write) {
@@ -225,6 +234,9 @@ void WriteOperation::HandleReservation(const std::vector<ReserveReply>& replies,
       return ReserveVersion(/*is_second_round=*/true);
     }
   }
+  map_stamp_ = MakeWriteStamp(replies, state_.view.GetGenerationSum());
+  state_.write_revision = map_stamp_.revision;
+  state_.write_generation_sum = map_stamp_.generation_sum;
   RecordProgress();
   entry_->RecordProgress();
   if (write_.value && ShouldAwaitMembers()) {
@@ -350,7 +362,7 @@ void WriteOperation::HandleUpload(const Status& status) {
   const WallTime creation_time = environment_.GetWallTime() - state_.clock_skew.load();
   record_.extension = Serialize(RecordExtension{
       creation_time.time_since_epoch(), EncodeRecomputeCost(write_.options.recompute_cost),
-      write_.options.content_type, uncompressed_bytes_, StripeIdKind::kChecksum});
+      write_.options.content_type, uncompressed_bytes_, StripeIdKind::kChecksum, map_stamp_});
   const bool is_delayed = environment_.GetTime() - reserve_time_ >= kMaxUnconfirmedTime;
   const bool is_narrow =
       CanQuorumOmitHolders(writer_->ListStoredChunks(), *state_.view.GetConfiguration(group_));

@@ -88,6 +88,7 @@ class WriteOperation final : public Operation<Result<Version>> {
   std::optional<ValueCompressor> compressor_;
   GroupIndex group_ = 0;
   Record record_;
+  MapStamp map_stamp_;
   TimePoint reserve_time_;
   bool was_link_idle_ = false;  // At reserve_time_.
   bool is_version_reserved_ = false;

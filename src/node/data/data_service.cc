@@ -315,10 +315,12 @@ Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
     uploads_.ExpectCommit(group, request.version, context_.options.maintenance.fence_delay);
   }
   const bool is_lease_valid = leases_.HandleReserve(request);
-  return ReserveReply{previous_clock, is_lease_valid,
+  return ReserveReply{previous_clock,
+                      is_lease_valid,
                       request.precedes_commit && (is_lease_valid || request.lease_id == 0),
                       context_.environment.GetWallTime().time_since_epoch(),
-                      upload_queue_.GrantCredit(request)};
+                      upload_queue_.GrantCredit(request),
+                      context_.groups.GetMapStamp()};
 }
 
 Status DataService::CheckValueCommit(GroupIndex group, const std::string& key,

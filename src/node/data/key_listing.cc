@@ -51,8 +51,8 @@ void KeyListing::AddGroup(GroupIndex group, const PendingCommits& pending_commit
                                    });
     };
     ScanKeys(visit_lost_keys, budget);
-    if (const Duration time = store_.GetLosses().GetResetTime(group); time > 0s)
-      reply_.resets.push_back({static_cast<uint16_t>(group), time});
+    if (const GroupFailure failure = store_.GetLosses().GetFailure(group); failure.time > 0s)
+      reply_.resets.push_back({static_cast<uint16_t>(group), failure});
   }
   for (const auto& [key, version] : pending_commits) {
     if (key <= start_after_ || !IsInScope(key)) continue;
@@ -69,7 +69,9 @@ std::optional<KeyListing::Item> KeyListing::ReadItem(GroupIndex group, std::stri
   Item item{record.version, {record.kind}};
   if (request_.scope != ListScope::kKeys) {
     item.details.size_bytes = GetValueSize(record);
-    item.details.creation_time = ParseRecordExtension(record.extension).creation_time;
+    const RecordExtension extension = ParseRecordExtension(record.extension);
+    item.details.creation_time = extension.creation_time;
+    item.map_stamp = extension.map_stamp;
   }
   if (request_.invalidates_leases) {
     for (const ChunkInfo& chunk : store_.GetChunkStore().GetChunks(group, key))
@@ -162,6 +164,7 @@ ListGroupsReply KeyListing::TakeReply(TimePoint now) {
   for (const auto& [key, item] : items_) {
     listing.keys.push_back({key, item.version, item.details.kind == RecordKind::kValue});
     if (request_.scope != ListScope::kKeys) listing.details.push_back(item.details);
+    if (HasLosses(request_.scope)) listing.map_stamps.push_back(item.map_stamp);
     listing.min_record_age =
         std::min(listing.min_record_age, now - store_.GetRecentWrites().GetWriteTimeBound(key));
   }

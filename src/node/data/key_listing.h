@@ -34,6 +34,7 @@ class KeyListing {
   struct Item {
     Version version;
     ListedDetails details;
+    MapStamp map_stamp;
 
     void MarkPendingCommit(const Version& pending_version);
   };

@@ -39,7 +39,11 @@ void ListingService::HandleList(const ListRequest& request,
   WorkBudget budget;
   ListGroup(listing, request.header.group, budget);
   ListGroupsReply reply = listing.TakeReply(context_.environment.GetTime());
-  if (!reply.resets.empty()) reply.listing.reset_time = reply.resets.front().time;
+  reply.listing.generation_sum = context_.groups.GetMapStamp().generation_sum;
+  if (!reply.resets.empty()) {
+    reply.listing.reset_time = reply.resets.front().failure.time;
+    reply.listing.reset_revision = reply.resets.front().failure.revision;
+  }
   if (!reply.incomplete_directories.empty())
     reply.listing.incomplete_directory = reply.incomplete_directories.front().directory;
   responder.SendReply(reply.listing);
@@ -95,6 +99,7 @@ void ListingService::ContinueJob(WorkBudget& budget) {
       ListGroup(job.listing, request.groups[job.listed_group_count++], budget);
     }
     reply = job.listing.TakeReply(context_.environment.GetTime());
+    reply.listing.generation_sum = context_.groups.GetMapStamp().generation_sum;
     reply.CompactKeys(request.prefix);
   }
   job.responder.SendReply(reply);

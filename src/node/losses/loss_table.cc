@@ -72,20 +72,19 @@ void LossTable::VisitKeys(GroupIndex group, std::string_view first_key,
   }
 }
 
-void LossTable::AddReset(GroupIndex group, Duration time) {
-  Duration& stored_time = reset_times_.try_emplace(group, time).first->second;
-  stored_time = std::min(stored_time, time);
+void LossTable::AddReset(GroupIndex group, const GroupFailure& failure) {
+  GroupFailure& stored = failures_.try_emplace(group, failure).first->second;
+  stored.MergeReport(failure);
 }
 
-Duration LossTable::GetResetTime(GroupIndex group) const {
-  const auto found = reset_times_.find(group);
-  if (found == reset_times_.end()) return 0s;
-  return static_cast<const Duration&>(found->second);
+GroupFailure LossTable::GetFailure(GroupIndex group) const {
+  const auto found = failures_.find(group);
+  if (found == failures_.end()) return {};
+  return static_cast<const GroupFailure&>(found->second);
 }
 
 void LossTable::RemoveReset(GroupIndex group) {
-  if (const auto found = reset_times_.find(group); found != reset_times_.end())
-    reset_times_.erase(found);
+  if (const auto found = failures_.find(group); found != failures_.end()) failures_.erase(found);
 }
 
 void LossTable::RemoveGroup(GroupIndex group) {
@@ -94,7 +93,8 @@ void LossTable::RemoveGroup(GroupIndex group) {
 }
 
 LossPage LossTable::ReadPage(GroupIndex group, LossCursor cursor) const {
-  LossPage page{.reset_time = GetResetTime(group)};
+  const GroupFailure failure = GetFailure(group);
+  LossPage page{.reset_time = failure.time, .reset_revision = failure.revision};
   if (!cursor.is_at_markers && cursor.first_key.empty())
     page.prefix_deletes = markers_.ListPrefixDeletes();
   if (!cursor.is_at_markers) {
@@ -121,10 +121,15 @@ void LossTable::WriteInventory(const InventoryWriter& writer) const {
     writer.WriteValues(loss.reason, loss.time);
   });
   writer.WriteValues(false);
-  reset_times_.VisitEntries(
-      [&](GroupIndex group, Duration time) { writer.WriteValues(true, group, time); });
+  failures_.VisitEntries([&](GroupIndex group, const GroupFailure& failure) {
+    writer.WriteValues(true, group, failure.time);
+  });
   writer.WriteValues(false);
   markers_.WriteInventory(writer);
+  failures_.VisitEntries([&](GroupIndex group, const GroupFailure& failure) {
+    writer.WriteValues(true, group, failure.revision.term_hash, failure.revision.number);
+  });
+  writer.WriteValues(false);
 }
 
 bool LossTable::AdoptInventory(ByteReader& reader) {
@@ -137,9 +142,16 @@ bool LossTable::AdoptInventory(ByteReader& reader) {
   while (reader.ReadFields(group) && group) {
     Duration time{0};
     if (!reader.ReadFields(time)) return false;
-    AddReset(*group, time);
+    AddReset(*group, {time});
   }
-  return markers_.AdoptInventory(reader);
+  if (!markers_.AdoptInventory(reader)) return false;
+  // The inventory of release 0.3.1 ends here.
+  while (reader.ReadFields(group) && group) {
+    MapRevision revision;
+    if (!reader.ReadFields(revision)) return false;
+    AddReset(*group, {.revision = revision});
+  }
+  return true;
 }
 
 uint64_t LossTable::RaiseLimit(uint64_t limit_bytes) {

@@ -20,7 +20,7 @@ class LossTable {
   // Returns the memory limit for a node that stores `chunk_bytes`.
   static uint64_t GetLimitBytes(uint64_t chunk_bytes);
   uint64_t GetSizeBytes() const { return key_bytes_ + markers_.GetSizeBytes(); }
-  bool empty() const { return GetSizeBytes() == 0 && reset_times_.empty(); }
+  bool empty() const { return GetSizeBytes() == 0 && failures_.empty(); }
   // Does a bounded amount of work, which exceeds what one AddKey makes necessary. Many
   // KeyBoundaries raise the limit.
   void ShrinkTowardLimit(uint64_t limit_bytes, Duration now);
@@ -39,11 +39,10 @@ class LossTable {
   LossMarkers& GetMarkers() { return markers_; }
   const LossMarkers& GetMarkers() const { return markers_; }
 
-  // Records that the group lost all its keys no later than `time`. The earliest report counts,
-  // because a member may learn of the reset long after it.
-  void AddReset(GroupIndex group, Duration time);
-  // Returns 0 if no reset is known.
-  Duration GetResetTime(GroupIndex group) const;
+  // Records a report that the group has lost all its keys.
+  void AddReset(GroupIndex group, const GroupFailure& failure);
+  // The result is zero if no reset is known.
+  GroupFailure GetFailure(GroupIndex group) const;
   void RemoveReset(GroupIndex group);
   // Removes the group's keys and its reset time.
   void RemoveGroup(GroupIndex group);
@@ -70,7 +69,7 @@ class LossTable {
   uint64_t key_bytes_ = 0;
   GroupKey last_sampled_key_;
   LossMarkers markers_;
-  CrashSafeMap<GroupIndex, Duration> reset_times_;
+  CrashSafeMap<GroupIndex, GroupFailure> failures_;
 };
 
 }  // namespace stripecache

@@ -47,7 +47,7 @@ void LossTracker::MergePage(GroupIndex group, const LossPage& page, LossMarkers&
     copied_markers.AddPrefixDelete(prefix_delete);
   for (const LossMarker& marker : page.markers) copied_markers.AddMarker(group, marker);
   if (copied_markers.GetSizeBytes() > kMaxCopiedBytes) MergeMarkers(copied_markers);
-  if (page.reset_time > 0s) table_.AddReset(group, page.reset_time);
+  if (page.reset_time > 0s) table_.AddReset(group, {page.reset_time, page.reset_revision});
 }
 
 void LossTracker::MergeMarkers(LossMarkers& copied_markers) {

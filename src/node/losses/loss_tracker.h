@@ -28,8 +28,10 @@ class LossTracker {
   // Call before the group's records are discarded. With `keeps_names`, for a reset, takes linear
   // time and adds its keys to the table. Otherwise, removes the group from the table.
   void RecordDiscard(GroupIndex group, bool keeps_names);
-  // Records that the group starts a new generation without the keys that it had at `time`.
-  void RecordReset(GroupIndex group, Duration time) { table_.AddReset(group, time); }
+  // Records that the group starts a new generation without the keys that it had at `failure`.
+  void RecordReset(GroupIndex group, const GroupFailure& failure) {
+    table_.AddReset(group, failure);
+  }
   // Records that every key with `prefix` is being deleted, including those without a known name.
   void RecordPrefixDelete(std::string_view prefix);
   // Removes the lost keys with `prefix`, once a prefix delete has listed them.

@@ -112,6 +112,8 @@ void GroupTable::InstallConfiguration(GroupConfiguration configuration, bool has
   } else if (absl::c_linear_search(configuration.chunk_sources, self_)) {
     role = GroupRole::kChunkSource;
   }
+  map_stamp_.generation_sum += configuration.generation;
+  map_stamp_.generation_sum -= ViewConfiguration(index).generation;
   groups_[index] = {role, std::make_shared<GroupConfiguration>(std::move(configuration))};
   if (role != GroupRole::kVoter) EndSuspension(index);
   if (role != GroupRole::kNone) {

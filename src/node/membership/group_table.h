@@ -31,6 +31,7 @@ class GroupTable {
   bool HasMap() const { return !groups_.empty(); }
   const ClusterParameters& GetParameters() const { return parameters_; }
   FeatureLevel GetFeatureLevel() const { return feature_level_; }
+  MapStamp GetMapStamp() const { return map_stamp_; }
   // Sorted by node_id. The states lag the controller's by up to one heartbeat interval.
   const std::vector<NodeInfo>& GetNodes() const { return nodes_; }
   // The groups in which the node is a voter, but admits no request. See ResumptionCheck.
@@ -92,6 +93,7 @@ class GroupTable {
   // Call once, before InstallConfiguration.
   void SetParameters(const ClusterParameters& parameters);
   void SetFeatureLevel(FeatureLevel level) { feature_level_ = level; }
+  void SetMapRevision(MapRevision revision) { map_stamp_.revision = revision; }
   void SuspendGroups();
   void EndSuspension(GroupIndex group) { suspended_groups_.erase(group); }
   void SetCapacityState(CapacityState state) { capacity_ = std::move(state); }
@@ -123,6 +125,7 @@ class GroupTable {
   FeatureLevel feature_level_ = FeatureLevel::kLevel1;
   std::vector<NodeInfo> nodes_;
   CapacityState capacity_;
+  MapStamp map_stamp_;
   std::vector<Group> groups_;
   absl::btree_set<GroupIndex> held_groups_;
   absl::btree_set<GroupIndex> suspended_groups_;

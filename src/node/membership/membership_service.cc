@@ -151,7 +151,9 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply, TimePoint re
   if (!configurations_.PromiseTerm(reply.map_version.term)) {
     return {StatusCode::kConflict, "another controller has a higher term"};
   }
-  configurations_.GetResetLosses().RecordControllerTime(reply.wall_time);
+  const MapRevision revision = MakeMapRevision(reply.map_version.term, reply.map_version.revision);
+  context_.groups.SetMapRevision(revision);
+  configurations_.GetResetLosses().RecordHeartbeatReply(reply.wall_time, revision);
   if (reply.map_update) {
     RETURN_IF_ERROR(configurations_.ApplyMapUpdate(*std::move(reply.map_update)));
     map_version_ = reply.map_version;

@@ -25,7 +25,8 @@ ResetLosses::ResetLosses(NodeContext& context) : context_(context) {
       });
 }
 
-void ResetLosses::RecordControllerTime(Duration wall_time) {
+void ResetLosses::RecordHeartbeatReply(Duration wall_time, MapRevision revision) {
+  revision_ = revision;
   clock_lag_ =
       std::max<Duration>(wall_time - context_.environment.GetWallTime().time_since_epoch(), 0s);
 }
@@ -37,27 +38,34 @@ Duration ResetLosses::GetWallTime() const {
 void ResetLosses::RecordNode(const Member& member) {
   Process& process = latest_processes_[member.address];
   if (process.incarnation != member.incarnation) {
-    process = {member.incarnation, GetWallTime()};
+    process = {member.incarnation, GetWallTime(), revision_};
+  } else if (process.revision.term_hash != revision_.term_hash) {
+    process.revision = revision_;
   }
 }
 
-Duration ResetLosses::GetFailureTime(const MemberSet& members) const {
+GroupFailure ResetLosses::FindFailure(const MemberSet& members) const {
   const Duration now = GetWallTime();
   std::vector<Duration> exit_times;
+  std::vector<MapRevision> exit_revisions;
   for (const Slot& slot : members.slots) {
     const auto found = latest_processes_.find(slot.member.address);
     const bool is_restarted =
         found != latest_processes_.end() && found->second.incarnation != slot.member.incarnation;
     exit_times.push_back(is_restarted ? found->second.join_time : now);
+    if (is_restarted && found->second.revision.term_hash == revision_.term_hash)
+      exit_revisions.push_back(found->second.revision);
   }
+  if (exit_times.empty()) return {now};
   std::ranges::sort(exit_times);
-  return exit_times.empty() ? now : exit_times[GetIntersectionSize(members) - 1];
+  std::ranges::sort(exit_revisions);
+  const size_t index = GetIntersectionSize(members) - 1;
+  return {exit_times[index], index < exit_revisions.size() ? exit_revisions[index] : MapRevision()};
 }
 
 void ResetLosses::RecordReset(const GroupConfiguration& configuration) {
   const GroupIndex group = configuration.group;
-  context_.losses.RecordReset(group,
-                              GetFailureTime(context_.groups.CopyConfiguration(group).current));
+  context_.losses.RecordReset(group, FindFailure(context_.groups.CopyConfiguration(group).current));
 
   if (context_.store.GetLosses().GetSizeBytes() == 0) return;
   for (const Slot& slot : configuration.current.slots) {
