@@ -32,7 +32,7 @@ PACKED_VALUE_HEADER = b"".join(
 )
 
 
-def encode_without_pickle(value: Any) -> tuple[str, list[Any]]:
+def encode_without_pickle(value: Any, *, allows_records: bool = False) -> tuple[str, list[Any]]:
     if isinstance(value, (bytes, bytearray, memoryview)):
         return "", [value]
     value_type: type = type(value)
@@ -40,7 +40,7 @@ def encode_without_pickle(value: Any) -> tuple[str, list[Any]]:
     if content_type and not (content_type == NUMPY_CONTENT_TYPE and value.dtype.kind == "O"):
         return content_type, load_codec(content_type).encode_value(value)
     regions = AlignedParts()
-    description = ValueEncoder(regions).encode_values([value])
+    description = ValueEncoder(regions, allows_records=allows_records).encode_values([value])
     return DESCRIBED_CONTENT_TYPE, [PACKED_VALUE_HEADER, *prepend_description(description, regions)]
 
 
@@ -49,7 +49,8 @@ def encode_object(value: object, allow_pickle: bool) -> tuple[str, list[Any]]:
     value = fetch_query_result(value)
     try:
         with get_conversion_lock():
-            return encode_without_pickle(value)
+            # A pickled dataclass stays readable for release 0.3.1, and imports its module.
+            return encode_without_pickle(value, allows_records=not allow_pickle)
     except TypeError as error:
         reason = str(error)
     except RecursionError:

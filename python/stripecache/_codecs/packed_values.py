@@ -15,6 +15,7 @@ from typing import Any
 from stripecache._codecs.conversions import CONVERSIONS, find_conversion_tag
 from stripecache._codecs.formats import NUMPY_CONTENT_TYPE, find_content_type, load_codec
 from stripecache._codecs.parts import AlignedParts, get_region
+from stripecache._codecs.records import decode_records, encode_records, is_record_class
 
 # Release 0.1 quotes a description that it does not support in its error message.
 PACKED_VALUES_TAG = "requires stripecache 0.2 or later"
@@ -30,8 +31,8 @@ NUMBER_CODES: dict[type, str] = {int: "q", float: "d"}
 class ValueEncoder:
     """Appends to `regions`. Each encode method returns a description for ValueDecoder."""
 
-    def __init__(self, regions: AlignedParts) -> None:
-        self.regions = regions
+    def __init__(self, regions: AlignedParts, *, allows_records: bool = False) -> None:
+        self.regions, self.allows_records = regions, allows_records
 
     def add_region(self, *buffers: Any) -> object:
         return self.regions.add_region(*buffers)
@@ -69,6 +70,9 @@ class ValueEncoder:
             return self.encode_arrays(values)
         if content_type:
             return self.encode_separately(content_type, values)
+        if self.allows_records and is_record_class(value_type):
+            class_description, states = encode_records(values)
+            return ["records", class_description, self.encode_values(states)]
         tag = find_conversion_tag(value_type)
         if tag == "numpy_scalar" and values[0].dtype.kind in "biufc":
             return ["scalars", self.encode_arrays([import_module("numpy").array(values)])]
@@ -157,6 +161,8 @@ class ValueDecoder:
                 return [next(iterators[code]) for code in get_region(self.regions, location)]
             case ["converted", tag, payloads]:
                 return map(CONVERSIONS[tag].decode_payload, self.decode_values(payloads))
+            case ["records", class_description, states]:
+                return decode_records(class_description, self.decode_values(states))
             case ["separate", content_type, locations]:
                 decode_value = load_codec(content_type).decode_value
                 return [decode_value(get_region(self.regions, location)) for location in locations]
