@@ -84,6 +84,8 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Keys of memoized calls](memoize-keys.md)
 - [Datasets that lose parts](dataset-losses.md)
 - [Ordering a write against a reset without clocks](reset-order.md)
+- [Snapshots](snapshots.md)
+- [Dataclasses without pickle, and joblib](records-and-joblib.md)
 - [One copy of the rules for lost files](dataset-rules.md)
 - [Gateway: threads and large replies](gateway.md)
 - [The S3 gateway](s3-gateway.md)

@@ -8,6 +8,7 @@
 
 #include "client/datasets/file_names.h"
 #include "client/datasets/manifests.h"
+#include "client/datasets/snapshots.h"
 #include "client/datasets/write_history.h"
 #include "errors.h"
 #include "gil.h"
@@ -56,13 +57,19 @@ std::optional<KeyText> ConvertOptionalKey(std::optional<std::string_view> key) {
   return key ? std::optional(ConvertKey(*key)) : std::nullopt;
 }
 
+// A store lasts for one call, so all share this.
+std::shared_ptr<ManifestCache> GetProcessManifests() {
+  static const auto* const kManifests = new std::shared_ptr(std::make_shared<ManifestCache>());
+  return *kManifests;
+}
+
 // The rules run with the GIL, so no thread holds one of their mutexes during a fork. Only these
 // calls release it. They throw the exception of a signal handler or of `observer`.
 class PythonStore final : public ClientStore {
  public:
   // Unless `observer` is None, it gets the name of an Operation and the key before each access.
   PythonStore(Client client, py::object observer)
-      : ClientStore(std::move(client)), observer_(std::move(observer)) {}
+      : ClientStore(std::move(client), GetProcessManifests()), observer_(std::move(observer)) {}
 
   Result<Listing> ListEntries(const ListOptions& options) override {
     const char* operation = options.stops_at_any_entry ? "TEST_EXISTENCE" : "LIST";
@@ -74,6 +81,20 @@ class PythonStore final : public ClientStore {
   }
   Status Delete(std::string_view key) override {
     return RunAccess("REMOVE", key, [&] { return ClientStore::Delete(key); });
+  }
+  // Only a SnapshotWriter calls these, and never with an observer.
+  Status Set(std::string_view key, std::string_view value, const SetOptions& options) override {
+    return RunAccess("REPLACE", key, [&] { return ClientStore::Set(key, value, options); });
+  }
+  Status DeletePrefix(std::string_view prefix) override {
+    return RunAccess("REMOVE", prefix, [&] { return ClientStore::DeletePrefix(prefix); });
+  }
+  LeaseOutcome AcquireLease(std::string_view key) override {
+    return RunAccess("STAT", key, [&] { return ClientStore::AcquireLease(key); });
+  }
+  void ReleaseLease(Lease& lease) override {
+    RunWithoutGil([&] { lease.Release(); });
+    RaiseIfError({});
   }
 
  private:
@@ -98,6 +119,10 @@ void DefineNameFunctions(py::module_& module) {
   module.def("list_ancestors", [](const KeyText& key) { return ConvertKeys(ListAncestors(key)); });
   module.def("get_hive_prefix",
              [](const KeyText& key) { return ConvertOptionalKey(GetHivePrefix(key)); });
+  module.def("find_snapshot_root", [](const KeyText& key) {
+    const std::optional<SnapshotKeys> keys = FindSnapshot(key);
+    return keys ? std::optional(ConvertKey(keys->GetRoot())) : std::nullopt;
+  });
   module.def("is_zarr_document", [](const KeyText& key) { return IsZarrDocument(key); });
   module.def("is_manifest_key", [](const KeyText& key) { return IsManifestKey(key); });
   module.def("get_replacement_marker_key",
@@ -186,6 +211,21 @@ void DefineStoreClass(py::module_& module) {
                keys.push_back(ConvertKey(key));
              return keys;
            })
+      .def("check_snapshot_write",
+           [](Self self, const KeyText& key) { RaiseIfError(CheckSnapshotWrite(self, key)); })
+      .def("start_snapshot",
+           [](Self self, const KeyText& name, const SetOptions& options, bool keeps_previous) {
+             return GetValueOrRaise(
+                 SnapshotWriter::Start(self, name, {options.time_to_live, keeps_previous}));
+           })
+      .def("open_snapshot",
+           [](Self self, const KeyText& name) -> std::optional<KeyText> {
+             Result<std::string> root = OpenSnapshot(self, name);
+             if (root.GetCode() == StatusCode::kMiss) return std::nullopt;
+             return ConvertKey(GetValueOrRaise(std::move(root)));
+           })
+      .def("delete_snapshot",
+           [](Self self, const KeyText& name) { RaiseIfError(DeleteSnapshot(self, name)); })
       .def("delete_unused_manifest",
            [](Self self, const KeyText& key) { RaiseIfError(DeleteUnusedManifest(self, key)); })
       .def("delete_superseded_manifests", [](Self self, const std::vector<KeyText>& keys) {
@@ -194,16 +234,29 @@ void DefineStoreClass(py::module_& module) {
       });
 }
 
+void DefineSnapshotWriterClass(py::module_& module) {
+  using Self = SnapshotWriter&;
+  py::class_<SnapshotWriter>(module, "SnapshotWriter")
+      .def_property_readonly("root", [](Self self) { return ConvertKey(self.GetRoot()); })
+      .def("publish", [](Self self, PythonStore& store) { RaiseIfError(self.Publish(store)); })
+      .def("discard", [](Self self, PythonStore& store) { self.Discard(store); });
+}
+
 // Returns the first result of `read` that is not None, and the file if it is lost.
 py::tuple ReadFile(MissClassifier& misses, PythonStore& store, const KeyText& key,
                    const py::function& read) {
   py::object result;
-  const FileRead outcome = GetValueOrRaise(misses.ReadFile(store, key, [&] {
+  std::string version;
+  const bool needs_version = FindSnapshot(key).has_value();
+  const auto read_value = [&] {
     result = read();
+    if (needs_version) version = py::str(py::getattr(result, "version", py::str()));
     return result.is_none() ? Status(StatusCode::kMiss, "") : Status();
-  }));
+  };
+  const FileRead outcome = GetValueOrRaise(misses.ReadFile(store, key, read_value, version));
   return py::make_tuple(
-      result, outcome.lost_file ? py::object(ConvertFile(*outcome.lost_file)) : py::none());
+      outcome.is_hit ? result : py::none(),
+      outcome.lost_file ? py::object(ConvertFile(*outcome.lost_file)) : py::none());
 }
 
 void DefineMissClassifierClass(py::module_& module) {
@@ -255,6 +308,7 @@ void DefineWriteHistoryClass(py::module_& module) {
 void DefineDatasetClasses(py::module_& module, py::class_<Client>& client) {
   DefineNameFunctions(module);
   DefineListingClass(module);
+  DefineSnapshotWriterClass(module);
   DefineStoreClass(module);
   DefineMissClassifierClass(module);
   DefineWriteHistoryClass(module);

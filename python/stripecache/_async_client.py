@@ -12,6 +12,7 @@ import inspect
 import sys
 from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, Mapping, MutableSet
 from concurrent.futures import Future
+from contextlib import AbstractAsyncContextManager
 from datetime import UTC, datetime, timedelta
 from typing import Any, Self, TypeVar, cast, overload
 
@@ -33,6 +34,8 @@ from stripecache._calls.object_calls import (
     decode_typed_values,
     encode_typed_value,
 )
+from stripecache._calls.snapshot_urls import SnapshotUrl, check_snapshot_name, open_snapshot
+from stripecache._calls.snapshot_writes import SnapshotWrite
 from stripecache._calls.write_history import get_write_history
 from stripecache._codecs.query_results import can_read_from_duckdb, start_fetch
 from stripecache._concurrency.computation_threads import run_on_thread
@@ -303,6 +306,34 @@ class AsyncClient(MemoizingClient):
         """
         options = ComputeOptions(ttl, wait_timeout, compression, allow_pickle)
         return await read_or_compute(self, key, compute, options)
+
+    def write_snapshot(
+        self, name: str, ttl: Seconds | None = None, *, keep_previous: bool = True
+    ) -> AbstractAsyncContextManager[SnapshotUrl]:
+        """Returns a context manager that yields the URL of a new directory, or of a single file.
+
+        If the block succeeds, one write publishes those files as the snapshot `name`. Otherwise,
+        or if a file was lost meanwhile, they are freed and the published snapshot stays.
+
+        Args:
+            ttl: open_snapshot raises DataLostError this long after the publication.
+            keep_previous: Whether the replaced snapshot stays until the next publication, so that
+                its readers can finish. Those of a freed snapshot raise DataLostError.
+        """
+        return SnapshotWrite(self, name, ttl, keep_previous)
+
+    async def open_snapshot(self, name: str) -> Any:
+        """Returns a read-only fsspec file system with the files that are published as `name`.
+
+        Raises FileNotFoundError if there is no such snapshot. This call, and any later read, raise
+        DataLostError if a file was evicted, expired, lost or freed.
+        """
+        return await self._run_function(False, open_snapshot, self, name)
+
+    async def delete_snapshot(self, name: str) -> None:
+        """Frees the snapshots of `name`, except those that are being written."""
+        store = self._get_native().get_dataset_store()
+        await self._run_function(False, store.delete_snapshot, check_snapshot_name(name))
 
     async def _call_method(self, target: object, method: str, *arguments: object) -> Any:
         return await await_native_call(getattr(target, f"start_{method}"), *arguments)

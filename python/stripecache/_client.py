@@ -3,11 +3,14 @@
 import functools
 import inspect
 from collections.abc import Callable, Coroutine, Hashable
+from contextlib import AbstractContextManager
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar, overload
 
 from stripecache._async_client import AsyncClient
-from stripecache._calls.arguments import Key
+from stripecache._calls.arguments import Key, Seconds
 from stripecache._calls.key_lists import fetch_names, fetch_page
+from stripecache._calls.snapshot_urls import SnapshotUrl
+from stripecache._calls.snapshot_writes import BlockingSnapshotWrite, SnapshotWrite
 from stripecache._concurrency.blocking import run_coroutine
 from stripecache._list_page import ListPage
 from stripecache._memoize.decorator import MemoizingClient
@@ -62,6 +65,14 @@ class Client(MemoizingClient):
     get_object = make_blocking(AsyncClient.get_object)
     get_objects = make_blocking(AsyncClient.get_objects)
     get_or_compute = make_blocking(AsyncClient.get_or_compute)
+    open_snapshot = make_blocking(AsyncClient.open_snapshot)
+    delete_snapshot = make_blocking(AsyncClient.delete_snapshot)
+
+    def write_snapshot(
+        self, name: str, ttl: Seconds | None = None, *, keep_previous: bool = True
+    ) -> AbstractContextManager[SnapshotUrl]:
+        """See AsyncClient.write_snapshot."""
+        return BlockingSnapshotWrite(SnapshotWrite(self, name, ttl, keep_previous))
 
     @overload
     def list_keys(

@@ -14,9 +14,9 @@ from fsspec.utils import tokenize
 
 from stripecache import _native
 from stripecache._calls.arguments import Seconds, make_set_options
+from stripecache._calls.snapshot_urls import check_snapshot_name, find_snapshot_client
 from stripecache._calls.tls_options import resolve_tls_options
 from stripecache._client import Client
-from stripecache._errors import Error
 from stripecache._filesystem.adapters.arrow_threads import wait_for_arrow_threads
 from stripecache._filesystem.adapters.callers import (
     find_calling_frame,
@@ -41,7 +41,7 @@ from stripecache._filesystem.directory_tree import (
     get_literal_prefix,
 )
 from stripecache._filesystem.file_changes import reject_unknown_options
-from stripecache._filesystem.file_reader import ValueReader
+from stripecache._filesystem.file_reader import ValueReader, raise_cache_errors
 from stripecache._filesystem.file_writer import CompressingWriter, ValueWriter
 from stripecache._filesystem.listing import (
     Details,
@@ -56,6 +56,7 @@ from stripecache._filesystem.paths import (
     normalize_key,
     respell_names,
 )
+from stripecache._filesystem.snapshot_filesystem import SnapshotFileSystem
 from stripecache._filesystem.tree_operations import TreeOperations
 from stripecache._memoize.files.cache_hooks import RecordingClient
 from stripecache._memoize.files.recording import active_recorders
@@ -106,7 +107,7 @@ class StripecacheFileSystem(TreeOperations):
     def __init__(
         self,
         address: str | None = None,
-        timeout: Seconds = 10.0,
+        timeout: Seconds | None = None,
         *,
         token_file: str | os.PathLike[str] | None = None,
         tls: str | None = None,
@@ -114,9 +115,19 @@ class StripecacheFileSystem(TreeOperations):
         tls_server_name: str | None = None,
         ttl: Seconds | None = None,
         recompute_cost: Seconds | None = None,
+        snapshot_client: dict[str, Any] | None = None,
         **options: Any,
     ) -> None:
         reject_unknown_options(options, GENERIC_OPTIONS)
+        if snapshot_client and address in (None, snapshot_client["address"]):
+            address = snapshot_client["address"]
+            timeout = snapshot_client["timeout"] if timeout is None else timeout
+            token_file = snapshot_client["token_file"] if token_file is None else token_file
+            tls = tls or snapshot_client["tls"]
+            tls_ca_file = tls_ca_file or snapshot_client["tls_ca_file"]
+            tls_server_name = tls_server_name or snapshot_client["tls_server_name"]
+        if timeout is None:
+            timeout = 10.0
         make_set_options(ttl, recompute_cost, "auto")
         if address is None:
             address = os.environ.get("STRIPECACHE_ADDRESS")
@@ -135,6 +146,19 @@ class StripecacheFileSystem(TreeOperations):
         if caller and self._is_owned_by_dask:
             reject_appending_writer(caller.f_locals)
         self._planned_versions: dict[str, str] = {}
+
+    @staticmethod
+    def _get_kwargs_from_urls(path: str) -> dict[str, Any]:
+        """The URL of a snapshot names the cluster of the client that has returned it."""
+        options = find_snapshot_client(path)
+        return {"snapshot_client": options} if options else {}
+
+    def open_snapshot(self, name: str) -> SnapshotFileSystem:
+        """See Client.open_snapshot."""
+        root = get_store(self.client).open_snapshot(check_snapshot_name(name))
+        if root is None:
+            raise FileNotFoundError(errno.ENOENT, "the cache has no such snapshot", name)
+        return SnapshotFileSystem(self, root)
 
     def _get_duckdb_adapter(self) -> DuckDbAdapter:
         """Creates it on demand, because it forms a reference cycle with this object."""
@@ -185,7 +209,7 @@ class StripecacheFileSystem(TreeOperations):
         )
         return make_instance, (type(self), (), self._get_resolved_options()), state
 
-    def __setstate__(self, state: tuple[bool, dict[str, str], list[tuple[str, int]]]) -> None:
+    def __setstate__(self, state: tuple[bool, dict[str, str], list[Any]]) -> None:
         self._is_owned_by_dask, self._planned_versions, classifier_state = state
         self._misses = _native.MissClassifier(classifier_state)
 
@@ -250,21 +274,8 @@ class StripecacheFileSystem(TreeOperations):
     def cat(
         self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any
     ) -> Any:
-        """`on_error` does not apply to a loss or failure, which fsspec's mapping would omit."""
-        values = super().cat(
-            mark_library_path(path),
-            recursive,
-            "raise" if on_error == "raise" else "return",
-            **options,
-        )
-        if not isinstance(values, dict):
-            return values
-        for value in values.values():
-            if isinstance(value, Error):
-                raise value
-        if on_error == "return":
-            return values
-        return {key: x for key, x in values.items() if not isinstance(x, Exception)}
+        path = mark_library_path(path)
+        return raise_cache_errors(super().cat, path, recursive, on_error, **options)
 
     def _read_slice(self, key: str, start: int, end: int | None) -> tuple[bytes, str]:
         """Also returns the version."""

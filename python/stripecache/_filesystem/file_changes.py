@@ -114,6 +114,7 @@ class FileChanges(DirectoryTree):
 
     def _start_write(self, key: str) -> int:
         """Returns the start time."""
+        get_store(self.client).check_snapshot_write(key)
         return time.monotonic_ns()
 
     def _finish_write(self, key: str, start_time_ns: int) -> None:

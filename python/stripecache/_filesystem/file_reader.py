@@ -4,16 +4,32 @@ from __future__ import annotations
 
 import io
 import weakref
+from collections.abc import Callable
 from typing import Any
 
 from fsspec.spec import AbstractBufferedFile
 
-from stripecache._errors import VersionChangedError
+from stripecache._errors import Error, VersionChangedError
 from stripecache._filesystem.adapters.version_guards import PARQUET_MAGIC_NUMBERS, FooterGuard
 from stripecache._filesystem.directory_tree import DirectoryTree
 from stripecache._filesystem.listing import Details
 
 MAX_READAHEAD_SIZE = 8 * 1024 * 1024
+
+
+def raise_cache_errors(
+    cat: Callable[..., Any], path: Any, recursive: bool, on_error: str, **options: Any
+) -> Any:
+    """`on_error` does not apply to a loss or failure, which fsspec's mapping would omit."""
+    values = cat(path, recursive, "raise" if on_error == "raise" else "return", **options)
+    if not isinstance(values, dict):
+        return values
+    for value in values.values():
+        if isinstance(value, Error):
+            raise value
+    if on_error == "return":
+        return values
+    return {key: x for key, x in values.items() if not isinstance(x, Exception)}
 
 
 class ValueReader(AbstractBufferedFile):

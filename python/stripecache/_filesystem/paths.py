@@ -7,13 +7,13 @@ from typing import Any
 
 from fsspec.utils import common_prefix, other_paths
 
+from stripecache._calls.snapshot_urls import URL_PREFIX
 from stripecache._filesystem.adapters.callers import (
     get_module_name,
     is_filesystem_method,
     iterate_frames,
 )
 
-URL_PREFIX = "stripecache://"
 # These pass names, never patterns, to rm, cp, mv and cat.
 LITERAL_PATH_MODULES = ("fsspec.mapping", "pyarrow.fs", "zarr.", "dask.dataframe.")
 

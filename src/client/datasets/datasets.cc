@@ -6,6 +6,7 @@
 
 #include "client/datasets/file_names.h"
 #include "client/datasets/manifests.h"
+#include "client/datasets/snapshot_manifest.h"
 #include "client/listing/entry_list_operation.h"
 #include "common/status.h"
 #include "common/text.h"
@@ -80,10 +81,11 @@ Result<ListPage> FetchPageOfAllFiles(DatasetStore& store, const ListQuery& query
 
 }  // namespace
 
-Status Datasets::ReadFile(std::string_view key, absl::FunctionRef<Status()> read) {
+Status Datasets::ReadFile(std::string_view key, absl::FunctionRef<Status()> read,
+                          const std::string& version) {
   // Some writers mark a directory with an empty value, whose loss removes no data.
   if (key.ends_with('/')) return read();
-  ASSIGN_OR_RETURN(const FileRead outcome, misses_.ReadFile(*store_, key, read));
+  ASSIGN_OR_RETURN(const FileRead outcome, misses_.ReadFile(*store_, key, read, version));
   if (outcome.lost_file) return MakeLostFileError(*outcome.lost_file);
   return outcome.is_hit ? Status() : Status(StatusCode::kMiss, "no_record");
 }
@@ -121,6 +123,7 @@ Result<ListPage> Datasets::ListFiles(const ListQuery& query) {
 
 Status Datasets::WriteFile(std::string_view key, absl::FunctionRef<Status()> write) {
   const auto start_time = std::chrono::steady_clock::now();
+  RETURN_IF_ERROR(CheckSnapshotWrite(*store_, key));
   RETURN_IF_ERROR(write());
   Status refusal;
   for (;;) {

@@ -28,7 +28,9 @@ class Datasets {
 
   // Returns the status of `read`, which is a get or stat of `key` and may run several times. A miss
   // remains kMiss if the file was deleted or never written, and otherwise becomes kDataLostCode.
-  Status ReadFile(std::string_view key, absl::FunctionRef<Status()> read);
+  // `version` is as for MissClassifier::ReadFile.
+  Status ReadFile(std::string_view key, absl::FunctionRef<Status()> read,
+                  const std::string& version = {});
 
   // Like Client::List. A lost file is listed with 1 byte and an empty version. Fails with
   // kDataLostCode if the pages would omit a lost file; the last page may be the first to fail.
@@ -36,6 +38,7 @@ class Datasets {
 
   // Returns the status of `write`, which stores the value of `key`. If this instance's earlier
   // files of the same dataset have been lost with their names, also makes them lost files again.
+  // Refuses to change a published snapshot.
   Status WriteFile(std::string_view key, absl::FunctionRef<Status()> write);
 
   // `delete_keys` deletes each of `keys`, which ends the error of a lost file. See kAllFilesName.

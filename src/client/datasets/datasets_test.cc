@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "client/datasets/manifests.h"
+#include "client/datasets/snapshots.h"
 #include "common/status.h"
 
 namespace stripecache {
@@ -24,7 +25,29 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using Names = std::vector<std::string>;
 
-// A cluster in which the test decides what is lost. Its methods are thread-safe.
+class FakeLease final : public Lease {
+ public:
+  explicit FakeLease(std::function<void()> on_release) : on_release_(std::move(on_release)) {}
+  ~FakeLease() override { on_release_(); }
+
+  void Release() override { on_release_(); }
+  void ReportUnstorableResult() override { ADD_FAILURE(); }
+  void ReleaseAsync(bool /*is_unstorable*/, std::function<void()> /*on_done*/) override {
+    ADD_FAILURE();
+  }
+  Status StoreResult(std::span<const ByteSpan> /*parts*/, SetOptions /*options*/) override {
+    return {StatusCode::kRefused, ""};
+  }
+  Call StoreResultAsync(std::span<const ByteSpan> /*parts*/, SetOptions /*options*/,
+                        Callback<Status> /*on_done*/) override {
+    return {};
+  }
+
+ private:
+  const std::function<void()> on_release_;
+};
+
+// A cluster in which the test decides what is lost. Its methods are thread-safe, except for leases.
 class FakeStore final : public DatasetStore {
  public:
   struct File {
@@ -71,6 +94,9 @@ class FakeStore final : public DatasetStore {
                  std::as_writable_bytes(std::span(*copy)),
                  copy};
   }
+  Status Set(std::string_view key, std::string_view value, const SetOptions& /*options*/) override {
+    return SetValue(std::string(key), std::string(value));
+  }
   Status Delete(std::string_view key) override {
     const std::lock_guard lock(mutex_);
     files.erase(std::string(key));
@@ -87,6 +113,11 @@ class FakeStore final : public DatasetStore {
     files.emplace(key, File{RecordKind::kExpired});
     return {};
   }
+  LeaseOutcome AcquireLease(std::string_view key) override {
+    if (!leased_keys.emplace(key).second) return Status(StatusCode::kUnavailable, "");
+    return std::unique_ptr<Lease>(
+        std::make_unique<FakeLease>([this, copy = std::string(key)] { leased_keys.erase(copy); }));
+  }
   Duration GetWallTime() override { return std::chrono::hours(++hour_count_); }
   MapStamp GetWriteStamp() override { return {}; }
 
@@ -99,6 +130,7 @@ class FakeStore final : public DatasetStore {
   std::map<std::string, File, std::less<>> files;
   Duration loss_time{0};
   std::optional<std::string> incomplete_directory;
+  KeySet leased_keys;
   int listing_count = 0;
   std::function<void(Listing&)> on_listing;
 
@@ -192,6 +224,41 @@ TEST_F(DatasetsTest, FileThatPredatesAResetFailsEveryFormOfListing) {
     }
   }
   EXPECT_THAT(*ListNames({.prefix = "b/u/", .limit = 1}), ElementsAre("b/u/0"));
+}
+
+TEST_F(DatasetsTest, PagesOfASnapshotComeFromItsManifest) {
+  Result<SnapshotWriter> writer = SnapshotWriter::Start(store, "b/t");
+  const std::string root = writer->GetRoot() + '/';
+  WriteFiles({root + "a/0", root + "a/1", root + "b", root + "c/0"});
+  ASSERT_TRUE(writer->Publish(store).IsOk());
+  EXPECT_EQ(*OpenSnapshot(store, "b/t") + '/', root);
+  store.files.erase(root + "a/1");
+  store.listing_count = 0;
+  for (const uint64_t limit : {1, 2, 9}) {
+    EXPECT_THAT(*ListNames({.prefix = root, .limit = limit}),
+                ElementsAre(root + "a/0", root + "a/1", root + "b", root + "c/0"));
+    EXPECT_THAT(*ListNames({.prefix = root, .limit = limit, .delimiter = "/"}),
+                ElementsAre(root + "a/", root + "b", root + "c/"));
+    EXPECT_THAT(*ListNames({root + "a", root + "a/0", limit}), ElementsAre(root + "a/1"));
+  }
+  EXPECT_EQ(store.listing_count, 0);
+  EXPECT_EQ(ReadFile(root + "a/1"), kDataLostCode);
+  EXPECT_EQ(ReadFile(root + "a/2"), StatusCode::kMiss);
+  EXPECT_EQ(OpenSnapshot(store, "b/t").GetCode(), kDataLostCode);
+}
+
+TEST_F(DatasetsTest, SnapshotIsNotPublishedAfterAnUnnamedLossOrALateFreeing) {
+  for (const bool is_freed : {false, true}) {
+    Result<SnapshotWriter> writer = SnapshotWriter::Start(store, "b/t");
+    if (!is_freed) store.loss_time = store.GetWallTime();
+    WriteFiles({writer->GetRoot() + "/0"});
+    store.on_listing = [&](const Listing& /*listing*/) {
+      if (is_freed) store.files.erase(FindSnapshot(writer->GetRoot())->GetManifestKey());
+    };
+    EXPECT_EQ(writer->Publish(store).GetCode(), kDataLostCode);
+    store.on_listing = nullptr;
+    EXPECT_THAT(store.files, IsEmpty());
+  }
 }
 
 TEST_F(DatasetsTest, MissingChunkOfAnArrayThatPredatesAResetIsLost) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "client/datasets/file_names.h"
+#include "client/datasets/snapshot_manifest.h"
 #include "common/status.h"
 #include "common/text.h"
 
@@ -35,6 +36,30 @@ Result<FileListing> ListFiles(DatasetStore& store, const ListOptions& options) {
                      listing.is_truncated,
                      listing.is_settled,
                      listing.resets};
+}
+
+FileListing ListManifestFiles(const SnapshotManifest& manifest, const std::string& root,
+                              const ListOptions& options) {
+  FileListing listing{.prefix = options.prefix, .is_settled = true};
+  const uint64_t limit = options.stops_at_any_entry ? 1 : options.limit.value_or(UINT64_MAX);
+  std::string last_name = options.start_after;
+  const auto precedes_page = [&](const SnapshotFile& file) {
+    return root + file.suffix < std::max(options.prefix, options.start_after);
+  };
+  for (auto file = std::ranges::partition_point(manifest.files, precedes_page);
+       file != manifest.files.end(); ++file) {
+    std::string key = root + file->suffix;
+    if (!key.starts_with(options.prefix)) break;
+    const std::string_view common_prefix = GetCommonPrefix(key, options.prefix, options.delimiter);
+    const std::string_view name = common_prefix.empty() ? key : common_prefix;
+    if (name <= last_name) continue;
+    listing.is_truncated = listing.files.size() == limit;
+    if (listing.is_truncated) break;
+    last_name = name;
+    listing.files.push_back(
+        {std::move(key), "", file->size_bytes, file->version, file->creation_time});
+  }
+  return listing;
 }
 
 // Returns the files that `later` lacks, and that may have existed between the two listings.
@@ -114,6 +139,10 @@ void FileListing::AddFiles(std::vector<ListedFile> added_files) {
 }
 
 Status MakeLostFileError(const ListedFile& file) {
+  if (const std::optional<SnapshotKeys> keys = FindSnapshot(file.key)) {
+    return MakeSnapshotError(*keys, fmt::format("the cache no longer has the file {} ({})",
+                                                QuoteText(file.key), file.miss_reason));
+  }
   if (IsPlaceholder(file.key)) {
     return MakeError(kDataLostCode,
                      "{} represents the other files of a cp, mv, put or rm that is running or "
@@ -137,6 +166,11 @@ Status MakeIncompleteError(const FileListing& listing, std::string_view remedy) 
 }
 
 Result<FileListing> FetchListing(DatasetStore& store, ListOptions options) {
+  if (const std::optional<SnapshotKeys> keys = FindSnapshot(options.prefix)) {
+    ASSIGN_OR_RETURN(const ManifestPointer manifest, FetchManifest(store, *keys));
+    if (!manifest) return MakeMissingManifestError(*keys);
+    if (manifest->IsSealed()) return ListManifestFiles(*manifest, keys->GetRoot(), options);
+  }
   options.scope = ListScope::kEntries;
   return ListFiles(store, options);
 }

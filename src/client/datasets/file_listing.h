@@ -70,7 +70,8 @@ struct FileListing {
 Status MakeLostFileError(const ListedFile& file);
 Status MakeIncompleteError(const FileListing& listing, std::string_view remedy);
 
-// Ignores `options.scope`. A prefix that is longer than any key has no files.
+// Ignores `options.scope`. A prefix that is longer than any key has no files. Within a published
+// snapshot, returns the files of its manifest, whether or not they still have their values.
 Result<FileListing> FetchListing(DatasetStore& store, ListOptions options);
 // Returns the listing of exactly `key`, which takes one round trip.
 Result<FileListing> FetchEntry(DatasetStore& store, std::string_view key);

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "client/datasets/file_names.h"
+#include "client/datasets/snapshot_manifest.h"
 #include "common/status.h"
 
 namespace stripecache {
@@ -17,10 +18,36 @@ FileRead DescribeLoss(std::string_view key, std::string_view miss_reason) {
   return {.lost_file = ListedFile{std::string(key), miss_reason}};
 }
 
+Result<FileRead> ReadSnapshotFile(DatasetStore& store, std::string_view key,
+                                  const SnapshotFile& file, absl::FunctionRef<Status()> read,
+                                  const std::string& version) {
+  const Status status = read();
+  const bool is_hit = status.GetCode() != StatusCode::kMiss;
+  if (is_hit) RETURN_IF_ERROR(status);
+  if (is_hit && !version.empty())
+    return version == file.version ? FileRead{.is_hit = true} : DescribeLoss(key, "overwritten");
+  // A replaced version never returns, so one that is still current is the one that was read.
+  ASSIGN_OR_RETURN(const FileListing entry, FetchEntry(store, key));
+  if (entry.files.empty()) return DescribeLoss(key, "freed or lost");
+  const ListedFile& stored = entry.files.front();
+  if (stored.IsLost()) return FileRead{.lost_file = stored};
+  if (stored.version != file.version) return DescribeLoss(key, "overwritten");
+  return is_hit ? FileRead{.is_hit = true} : DescribeLoss(key, "lost");
+}
+
 }  // namespace
 
 Result<FileRead> MissClassifier::ReadFile(DatasetStore& store, std::string_view key,
-                                          absl::FunctionRef<Status()> read) {
+                                          absl::FunctionRef<Status()> read,
+                                          const std::string& version) {
+  if (const std::optional<SnapshotKeys> keys = FindSnapshot(key)) {
+    ASSIGN_OR_RETURN(const ManifestPointer manifest, FetchManifest(store, *keys));
+    if (!manifest) return DescribeLoss(key, "freed or lost");
+    if (manifest->IsSealed()) {
+      const SnapshotFile* file = manifest->FindFile(key.substr(keys->GetRoot().size()));
+      return file != nullptr ? ReadSnapshotFile(store, key, *file, read, version) : FileRead();
+    }
+  }
   std::map<std::string, int> miss_counts;  // By version.
   for (;;) {
     if (const Status status = read(); status.GetCode() != StatusCode::kMiss) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -26,9 +27,10 @@ class MissClassifier {
  public:
   using Creations = std::vector<RecentMap<WriteMoment>::Entry>;
 
-  // `read` is a get or stat of `key`, and runs again if a listing contradicts its kMiss.
+  // `read` is a get or stat of `key`, and runs again if a listing contradicts its kMiss. If it
+  // leaves the version of a hit in `version`, the file of a snapshot needs no second lookup.
   Result<FileRead> ReadFile(DatasetStore& store, std::string_view key,
-                            absl::FunctionRef<Status()> read);
+                            absl::FunctionRef<Status()> read, const std::string& version = {});
 
   // Call after a write of `key`. ReadFile calls it after a hit.
   Status RecordAccess(DatasetStore& store, std::string_view key);

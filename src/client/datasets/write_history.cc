@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/datasets/file_names.h"
+#include "client/datasets/snapshot_manifest.h"
 #include "common/status.h"
 
 namespace stripecache {
@@ -21,10 +22,12 @@ bool MayHaveLostWrite(const FileListing& entry, const WriteMoment& write) {
 Result<std::vector<std::string>> WriteHistory::FinishWrite(
     DatasetStore& store, MissClassifier& misses, std::string_view key,
     std::chrono::steady_clock::time_point start_time) {
+  // The publication of a snapshot detects every loss since its start.
+  if (FindSnapshot(key)) return std::vector<std::string>();
   // The write has measured how far this clock is ahead of the nodes', which date the losses.
   const Duration now = store.GetWallTime();
-  const FileWrite write(
-      key, WriteMoment{now - (std::chrono::steady_clock::now() - start_time), store.GetWriteStamp()});
+  const FileWrite write(key, WriteMoment{now - (std::chrono::steady_clock::now() - start_time),
+                                         store.GetWriteStamp()});
   // Zarr looks for metadata once to create it, and more often to open or else create it.
   if (misses.TakeMissCount(key) == 1) RemoveDirectory(GetParentDirectory(key));
   RETURN_IF_ERROR(FindSuspectKeys(store, key));

@@ -38,7 +38,8 @@ class ObjectSender {
     Status status;
     int attempt_count = 0;
     do {
-      status = call_.datasets->ReadFile(call_.key, [this] { return ReadFirstPiece(); });
+      status = call_.datasets->ReadFile(
+          call_.key, [this] { return ReadFirstPiece(); }, info_.version);
     } while (status.GetCode() == StatusCode::kConflict && ++attempt_count < kMaxAttemptCount);
     const bool is_lost = status.GetCode() == kDataLostCode;
     if (!is_head_ && status.IsOk()) ++gateway_.counters.hit_count;

@@ -2,9 +2,10 @@
 
 from fsspec.spec import AbstractFileSystem
 
+from stripecache._calls.snapshot_urls import URL_PREFIX
 from stripecache._filesystem.adapters.callers import find_calling_frame, get_package_name
 from stripecache._filesystem.listing import get_directory_prefix
-from stripecache._filesystem.paths import URL_PREFIX, check_replaced_directory
+from stripecache._filesystem.paths import check_replaced_directory
 
 
 def reject_overwrite_of_input(filesystem: AbstractFileSystem) -> None:

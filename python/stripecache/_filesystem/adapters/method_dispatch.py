@@ -9,6 +9,7 @@ from types import FrameType
 from typing import Any, TypeVar, cast
 
 from stripecache import _native
+from stripecache._calls.snapshot_urls import URL_PREFIX
 from stripecache._filesystem.adapters.callers import (
     CallSite,
     get_call_site,
@@ -18,7 +19,6 @@ from stripecache._filesystem.adapters.callers import (
     is_filesystem_method,
     iterate_frames,
 )
-from stripecache._filesystem.paths import URL_PREFIX
 
 Method = TypeVar("Method", bound=Callable[..., Any])
 
