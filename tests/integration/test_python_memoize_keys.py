@@ -130,6 +130,34 @@ def test_declared_policy_accepts_a_connection_and_the_error_names_it(cache, conn
     assert asyncio.run(call_function()) == refreshed
 
 
+@pytest.mark.parametrize(
+    ("module", "setup", "query"),
+    [
+        ("duckdb", "duckdb.connect()", "session.sql('select 7').fetchone()[0]"),
+        (
+            "sqlalchemy",
+            "sqlalchemy.create_engine('sqlite://')",
+            "session.connect().exec_driver_sql('select 7').scalar()",
+        ),
+        # As a Spark session does, it holds a socket to another process.
+        (
+            "socket",
+            "types.SimpleNamespace(gateway=socket.socketpair())",
+            "len(session.gateway) + 5",
+        ),
+    ],
+)
+def test_declared_policy_accepts_a_global_session_of_a_library(cache, module, setup, query):
+    pytest.importorskip(module)
+    function = define_function(
+        f"import types, uuid, {module}\nsession = {setup}\ndef run(): return {query}, uuid.uuid4()"
+    )
+    with pytest.raises(TypeError, match='key_policy="declared"'):
+        cache.memoize(function)()
+    declared = cache.memoize(key_policy="declared")(function)
+    assert declared() == declared() and declared()[0] == 7
+
+
 def test_declared_key_has_only_the_declared_parts(cache):
     def get_keys(source=QUERY_FUNCTION, rate=2, day=1, **options):
         function = cache.memoize(key_policy="declared", **options)(

@@ -4,6 +4,7 @@ import asyncio
 import os
 import pickle
 import random
+import re
 import signal
 import subprocess
 import sys
@@ -60,9 +61,7 @@ class Libraries:
             "pyarrow s3": lambda frame, url: frame.to_parquet(
                 url.path, partition_cols=["day"], filesystem=self.create_s3_filesystem()
             ),
-            "polars s3": lambda frame, url: polars.from_pandas(frame).write_parquet(
-                f"{url.s3_url}/", partition_by="day", storage_options=self.polars_options
-            ),
+            "polars s3": self.write_with_polars,
             "duckdb": lambda frame, url: self.query_duckdb(
                 f"copy frame to '{url}' (format parquet, partition_by day)", frame
             ),
@@ -89,6 +88,12 @@ class Libraries:
                 "value"
             ].compute(),
         }
+
+    def write_with_polars(self, frame, url):
+        """`partition_by` would keep the column in the files, which pandas cannot read."""
+        for (day,), part in polars.from_pandas(frame).group_by("day"):
+            target = f"{url.s3_url}/day={day}/0.parquet"
+            part.drop("day").write_parquet(target, storage_options=self.polars_options)
 
     def create_s3_filesystem(self):
         return arrow_filesystems.S3FileSystem(
@@ -118,7 +123,7 @@ class Libraries:
             values = np.sort(np.asarray(self.readers[name](snapshot)))
         except Exception as error:
             message = f"{type(error).__name__} {error}"
-            assert "DataLost" in message or "410" in message, f"{name}: {message}"
+            assert re.search(r"DataLost|\b410\b", message), f"{name}: {message}"
             return None
         number = int(values[0]) // ROW_COUNT
         assert np.array_equal(values, make_frame(number)["value"]), name
