@@ -2,10 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include <csignal>
+#include <cstdlib>
 
 #include "cli/daemon.h"
 #include "cli/memory_option.h"
+#include "cli/node_standby.h"
+#include "cli/node_supervisor.h"
+#include "cli/shutdown_handler.h"
 #include "cli/subcommands.h"
 #include "common/text.h"
 #include "common/units.h"
@@ -17,7 +20,6 @@
 #include "node/reload/cluster_check.h"
 #include "node/reload/dry_run_address.h"
 #include "node/reload/node_reloader.h"
-#include "protocol/exit_messages.h"
 #include "storage/process_memory.h"
 
 namespace stripecache {
@@ -27,13 +29,12 @@ constexpr uint64_t kMinMemoryBytes = 32'000'000;
 constexpr size_t kMaxNameBytes = 128;
 // The transport's buffers may use this fraction of the memory limit.
 constexpr uint64_t kTransportMemoryDivisor = 32;
-// Lets the reply to a ShutdownRequest leave before the process does.
-constexpr Duration kShutdownReplyDelay = 100ms;
 
 struct NodeArguments {
   ClusterDaemonOptions daemon;
   NodeOptions node;
   std::string state_file;
+  std::string handover_directory;
   Duration crash_retention = 1min;
   Duration drain_timeout = kDefaultDrainTimeout;
 };
@@ -48,66 +49,6 @@ Status ValidateName(std::string_view option, const std::string& name) {
                    "backslash or a leading dash",
                    option, QuoteText(name), kMaxNameBytes);
 }
-
-// Drains the node after the first SIGTERM. A second one ends the drain like its timeout. SIGINT and
-// `stripecache shutdown` stop the node at once.
-class ShutdownHandler {
- public:
-  ShutdownHandler(EventLoop& loop, Node& node, Duration drain_timeout) : node_(node) {
-    loop.HandleSignal(SIGINT, [this] {
-      is_final_ = true;
-      outcome_.emplace();
-    });
-    loop.HandleSignal(SIGTERM, [this, &loop, drain_timeout] {
-      if (std::exchange(is_draining_, true)) return node_.GetMembership().EndDrain();
-      spdlog::info("draining for at most {}", FormatDuration(drain_timeout));
-      drain_timer_ = loop.StartTimer(drain_timeout, [this] { node_.GetMembership().EndDrain(); });
-      node_.GetMembership().StartDrain([this](const Status& status) { FinishDrain(status); },
-                                       drain_timeout);
-    });
-    node.GetContext().dispatcher.RegisterHandler<ShutdownRequest>(
-        [this, &loop](const ShutdownRequest& request, const Responder<ShutdownRequest>& responder) {
-          const Status status =
-              node_.GetContext().groups.ValidateReceiver(request.cluster_id, request.receiver);
-          // A node that restarted without a controller has chunks, but no map.
-          if (!status.IsOk() && status.GetCode() != StatusCode::kNotReady)
-            return responder.SendError(status);
-          if (std::exchange(is_shutting_down_, true)) return responder.SendReply({});
-          spdlog::info("an operator is shutting down the cluster");
-          responder.SendReply({});
-          is_final_ = true;
-          exit_timer_ = loop.StartTimer(kShutdownReplyDelay, [this] { outcome_.emplace(); });
-        });
-  }
-
-  // Present once the process must exit.
-  const std::optional<Status>& GetOutcome() const { return outcome_; }
-  // Whether the exit ends a drain, and neither SIGINT nor `stripecache shutdown` has arrived.
-  bool MayRestart() const { return !is_final_; }
-
- private:
-  void FinishDrain(const Status& status) {
-    outcome_.emplace();
-    if (!status.IsOk()) {
-      outcome_ = MakeError(status.GetCode(),
-                           "the drain is incomplete, and this exit can make objects unreadable: {}",
-                           status.GetMessage());
-    } else if (node_.GetContext().groups.GetHeldGroups().empty()) {
-      spdlog::info("the drain is complete");
-    } else {
-      spdlog::warn(
-          "the drain is incomplete, so repair must rebuild this node's chunks unless it restarts");
-    }
-  }
-
-  Node& node_;
-  bool is_draining_ = false;
-  bool is_shutting_down_ = false;
-  bool is_final_ = false;
-  std::optional<Status> outcome_;
-  Handle drain_timer_;
-  Handle exit_timer_;
-};
 
 // The results of all name lookups of a start. A reload takes them from its dry run, so that no
 // lookup is part of its pause.
@@ -170,6 +111,11 @@ class NodeProcess {
 
   Status Run() {
     RETURN_IF_ERROR(ValidateNodeOptions(arguments_.node));
+    if (!arguments_.handover_directory.empty() && !(reload_ && reload_->is_dry_run)) {
+      ASSIGN_OR_RETURN(const bool is_locked, LockHandoverDirectory());
+      has_successor_ = !is_locked;
+      if (has_successor_) return {};
+    }
     ASSIGN_OR_RETURN(const ResolvedOptions resolved,
                      reload_ && !reload_->dry_run_result.empty()
                          ? Deserialize<ResolvedOptions>(reload_->dry_run_result)
@@ -183,10 +129,13 @@ class NodeProcess {
     }
     const std::string address = FormatAddress(options.advertised_address);
     const ReloadedOptions reloaded_options{
-        options.node_id, arguments_.daemon.listen_address, address,
+        options.node_id,
+        arguments_.daemon.listen_address,
+        address,
         arguments_.state_file.empty() ? fmt::format("stripecache-node-{}.membership", address)
                                       : arguments_.state_file,
-        arguments_.daemon.metrics_address};
+        arguments_.daemon.metrics_address,
+        arguments_.handover_directory};
     ASSIGN_OR_RETURN(const auto state_store,
                      OpenNodeStateFile(daemon_->GetLoop(), reloaded_options.state_file));
     options.membership.state_store = state_store.get();
@@ -207,8 +156,27 @@ class NodeProcess {
 
   // Whether the next process may need the memory. The loop must not run again after Run.
   bool KeepsMemory() const { return keeps_memory_; }
+  // Whether another container continues the node.
+  bool HasSuccessor() const { return has_successor_; }
 
  private:
+  // Returns false if the process must exit, and leave the node to another container.
+  Result<bool> LockHandoverDirectory() {
+    if (!HasNodeSupervisor() || arguments_.node.node_id.empty()) {
+      return Status(StatusCode::kInvalidArgument,
+                    "--handover-directory requires --id, and that `stripecache node` is the first "
+                    "process of a container");
+    }
+    ASSIGN_OR_RETURN(handover_directory_, HandoverDirectory::Open(arguments_.handover_directory));
+    // A waiting standby can have taken the lock during the exec.
+    if (reload_) return handover_directory_->TryLock();
+    if (const HostMemoryLimit limit = ReadHostMemoryLimit();
+        arguments_.node.memory_bytes > limit.size_bytes) {
+      return ValidateMemoryOption(arguments_.node.memory_bytes, limit);
+    }
+    return WaitAsStandby(*handover_directory_, arguments_.daemon, HasHandedOver());
+  }
+
   Status StartDaemon(const ResolvedOptions& resolved) {
     ClusterDaemonOptions options = arguments_.daemon;
     options.listen_address = resolved.listen_address;
@@ -300,8 +268,10 @@ class NodeProcess {
       return snapshot;
     };
     ShutdownHandler shutdown(daemon_->GetLoop(), node, arguments_.drain_timeout);
+    if (handover_directory_)
+      shutdown.EnableHandover(*handover_directory_, arguments_.crash_retention);
     NodeReloader reloader(daemon_->GetLoop(), *node_, std::exchange(reload_, {}),
-                          ListClientTokenOptions(), [&shutdown] { return !shutdown.MayRestart(); });
+                          ListClientTokenOptions(), [&shutdown] { return shutdown.IsStopping(); });
     RETURN_IF_ERROR(daemon_->ServeRequests(
         std::move(handle_request), collect_metrics,
         [&shutdown] { return shutdown.GetOutcome().has_value(); },
@@ -309,25 +279,23 @@ class NodeProcess {
           SetNodeSignalsBlocked(false);
           return node_->StartServing();
         }));
-    keeps_memory_ = has_fixed_port && shutdown.MayRestart() && HasGroups(node);
+    keeps_memory_ = has_fixed_port && shutdown.MayRestart() && node.GetMembership().HasGroups();
     if (keeps_memory_) {
       RETURN_IF_ERROR(node_->PublishSnapshot(SnapshotCause::kStop));
       spdlog::info("keeping the memory for a restart within {}",
                    FormatDuration(arguments_.crash_retention));
     }
+    has_successor_ = shutdown.HasSuccessor();
     return *shutdown.GetOutcome();
-  }
-
-  static bool HasGroups(Node& node) {
-    return !node.GetContext().groups.GetHeldGroups().empty() ||
-           !node.GetMembership().GetConfigurations().GetInheritedGroups().IsEmpty();
   }
 
   const NodeArguments arguments_;
   std::optional<ReloadRequest> reload_;
+  std::optional<HandoverDirectory> handover_directory_;  // Its lock must outlive the node.
   std::unique_ptr<ClusterDaemon> daemon_;
   std::optional<RestartableNode> node_;
   bool keeps_memory_ = false;
+  bool has_successor_ = false;
 };
 
 Status RunNode(const NodeArguments& arguments) {
@@ -337,7 +305,9 @@ Status RunNode(const NodeArguments& arguments) {
   // The memory keeper reads the object after the exit, so no exit or exception may destroy it.
   static auto* const process = new NodeProcess(arguments, std::move(reload));
   Status status = process->Run();
+  const bool has_successor = process->HasSuccessor();
   if (!process->KeepsMemory()) delete process;
+  if (has_successor) std::exit(kHandoverExitCode);
   return status;
 }
 
@@ -361,6 +331,10 @@ void AddNodeCommand(Command& program) {
       .AddOption("--state-file", &arguments->state_file,
                  "Where the node keeps its membership; default stripecache-node-ADDRESS.membership")
       .SetValueName("FILE");
+  command
+      .AddOption("--handover-directory", &arguments->handover_directory,
+                 "A directory of the host, through which a new container takes over the memory")
+      .SetValueName("DIR");
   command.AddOption("--crash-retention", &arguments->crash_retention,
                     "How long the memory waits for a restart after a crash or SIGTERM");
   command.AddOption("--drain-timeout", &arguments->drain_timeout,

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdlib>
 #include <thread>
 
 #include "cli/daemon.h"
@@ -22,9 +23,12 @@ constexpr Duration kRestartDelay = 200ms;
 // After this many consecutive short runs, the container ends, so that its platform sees the fault.
 constexpr int kMaxShortRunCount = 10;
 constexpr Duration kShortRunLimit = 10s;
+// The supervisor sets it for each node: to 1 after kHandoverExitCode, and otherwise to 0.
+constexpr const char* kHandoverVariable = "STRIPECACHE_HAS_HANDED_OVER";
 
 // Runs the installed program, since a reload may have upgraded the previous process.
-Result<pid_t> SpawnNode(char** arguments) {
+Result<pid_t> SpawnNode(char** arguments, bool has_handed_over) {
+  setenv(kHandoverVariable, has_handed_over ? "1" : "0", /*replace=*/1);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   // In this process group, the node would get a SIGTERM twice, which ends its drain.
@@ -71,6 +75,10 @@ bool HasRunningChild() {
 
 bool NeedsNodeSupervisor() { return getpid() == 1 && !HasReloadRequest(); }
 
+bool HasNodeSupervisor() { return getppid() == 1 && std::getenv(kHandoverVariable) != nullptr; }
+
+bool HasHandedOver() { return HasNodeSupervisor() && *std::getenv(kHandoverVariable) == '1'; }
+
 int SuperviseNode(char** arguments) {
   // The first process receives only the signals that it blocks or handles.
   sigset_t signals;
@@ -78,14 +86,23 @@ int SuperviseNode(char** arguments) {
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
   std::signal(SIGCHLD, SIG_DFL);
   InitializeDaemonProcess({});
+  bool has_handed_over = false;
   for (int short_run_count = 0;;) {
     const TimePoint start_time = std::chrono::steady_clock::now();
-    const Result<pid_t> pid = SpawnNode(arguments);
+    const Result<pid_t> pid = SpawnNode(arguments, has_handed_over);
     if (!pid.IsOk()) {
       spdlog::error("{}", pid.GetStatus().GetMessage());
       return kUnavailableExitCode;
     }
     const auto [exit_code, was_requested] = ForwardSignalsUntilExit(*pid, signals);
+    has_handed_over = exit_code == kHandoverExitCode;
+    if (has_handed_over && !was_requested) continue;
+    if (has_handed_over) {
+      // The end of the container would kill a keeper whose memory is still moving.
+      while (TEMP_FAILURE_RETRY(wait(nullptr)) > 0) {
+      }
+      return 0;
+    }
     const bool was_short = std::chrono::steady_clock::now() - start_time < kShortRunLimit;
     short_run_count = was_short ? short_run_count + 1 : 0;
     if (exit_code == 0 || was_requested || short_run_count == kMaxShortRunCount) return exit_code;

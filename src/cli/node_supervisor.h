@@ -3,6 +3,14 @@
 
 namespace stripecache {
 
+// A node's exit code if another container runs the node now. The supervisor then starts a standby.
+inline constexpr int kHandoverExitCode = 75;
+
+// Whether SuperviseNode has started this process.
+bool HasNodeSupervisor();
+// Whether it did so because the previous process exited with kHandoverExitCode.
+bool HasHandedOver();
+
 // Whether the kernel would kill the memory keeper when this process ends, because it is the first
 // of its PID namespace. False after a reload, which must keep its process id.
 bool NeedsNodeSupervisor();

@@ -115,7 +115,9 @@ PayloadReceiver NodeMetrics::HandleTimedRequest(const IncomingMessage& message,
 MetricsSnapshot NodeMetrics::CollectSnapshot() const {
   MetricsSnapshot snapshot(
       node_.GetContext().groups.HasMap() && !node_.GetMembership().IsStopping(),
-      readiness_check_.GetStatus());
+      node_.HasAllMemory()
+          ? readiness_check_.GetStatus()
+          : Status(StatusCode::kNotReady, "the memory of the previous process is still moving"));
   AddStorageMetrics(node_.GetStatistics(), snapshot);
   AddNamespaceMetrics(node_.GetNamespaces(), snapshot);
   AddRedundancyMetrics(node_.GetMaintenance().GetRedundancy(), snapshot);

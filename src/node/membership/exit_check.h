@@ -33,6 +33,8 @@ class ExitCheck {
   // Whether a member or source is absent from a survey of groups that have objects. A recent set
   // may have a chunk there, although the survey has not seen its record yet.
   bool HasAbsentHolder() const { return absent_count_ > 0 && HasObjects(); }
+  // The most other holders that are absent from one surveyed group.
+  size_t GetAbsentCount() const { return absent_count_; }
 
  private:
   template <typename Request, typename Callback>
@@ -47,7 +49,7 @@ class ExitCheck {
   const bool is_final_;
   std::optional<PeerPoll> poll_;
   std::vector<GroupEpoch> polled_epochs_;
-  size_t absent_count_ = 0;        // The most other holders that are absent from one group.
+  size_t absent_count_ = 0;
   bool has_peer_objects_ = false;  // In a group of this node, which may have missed their sets.
   RedundancySummary summary_;
   std::vector<Handle> calls_;

@@ -28,7 +28,7 @@ ExitDrain::ExitDrain(NodeContext& context, const InheritedGroups& inherited)
     : context_(context), inherited_(inherited) {
   context.dispatcher.RegisterHandler<GetExitStateRequest>(
       [this](GetExitStateRequest request, const Responder<GetExitStateRequest>& responder) {
-        ExitState state{context_.self.incarnation, has_started_, has_claim_};
+        ExitState state{context_.self.incarnation, has_started_, has_claim_ || has_handover_claim_};
         if (request.lists_votes) {
           state.votes.emplace();
           for (const GroupIndex group : context_.groups.GetHeldGroups()) {

@@ -26,7 +26,9 @@ class ExitDrain {
   // See the methods of MembershipService that have these names.
   void StartDrain(std::function<void(Status)> on_finished, Duration timeout);
   void EndDrain();
+  void SetHandoverClaim(bool has_claim) { has_handover_claim_ = has_claim; }
 
+  bool HasGroups() const;
   bool HasStarted() const { return has_started_; }
   bool IsRunning() const { return on_finished_ != nullptr; }
   // Whether a drain that starts later could still finish well within the timeout.
@@ -35,7 +37,6 @@ class ExitDrain {
   void HandleHeartbeatReply(const HeartbeatReply& reply);
 
  private:
-  bool HasGroups() const;
   Duration EstimateCopyTime() const;
   // Whether the chunks of all stopping nodes fit on the others, if those are as full as this one.
   // The counts are of this node and its peers.
@@ -62,6 +63,7 @@ class ExitDrain {
   bool has_started_ = false;
   bool has_timed_out_ = false;
   bool has_claim_ = false;
+  bool has_handover_claim_ = false;
   bool keeps_slots_ = false;
   bool is_drain_infeasible_ = false;  // It lacks memory or time, whatever the controller replies.
   std::optional<ExitCheck> estimate_poll_;

@@ -29,6 +29,8 @@ class MembershipService {
   // Whether the node has the map, has the state of all its groups, and is not about to exit. Its
   // groups include those that still name a predecessor, and the first one that it is joining.
   bool HasGroupStates() const;
+  // Whether a group names the node, or it has inherited chunks.
+  bool HasGroups() const { return drain_.HasGroups(); }
   // Whether the last heartbeat has succeeded.
   bool HasController() const { return has_controller_; }
   bool IsStopping() const { return drain_.HasStarted(); }
@@ -41,6 +43,8 @@ class MembershipService {
   // Makes `on_finished` run within two call timeouts, with kUnavailable if the exit may make an
   // object unreadable.
   void EndDrain() { drain_.EndDrain(); }
+  // Tells the peers that the node may exit at any moment. For HandoverCheck.
+  void SetHandoverClaim(bool has_claim) { drain_.SetHandoverClaim(has_claim); }
 
   // Tells the controller that `group` does not need the chunks of `sources` in `epoch`. Delivery is
   // best effort: repeat the call until the epoch changes.

@@ -21,14 +21,6 @@ namespace {
 // listener with a keeper's name, or fill the backlog of a sleeping keeper.
 constexpr Duration kConnectTimeout = 500ms;
 
-// Passes the abstract `name` to `attach`, which is bind or connect.
-bool AttachSocket(decltype(&connect) attach, int socket, std::string_view name) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  const size_t size = name.copy(&address.sun_path[1], sizeof address.sun_path - 1);
-  return attach(socket, reinterpret_cast<const sockaddr*>(&address),
-                offsetof(sockaddr_un, sun_path) + 1 + size) == 0;
-}
-
 // The kernel chooses the name. A keeper of release 0.3.1 takes an unnamed peer for release 0.3.0.
 bool BindToAnyName(int socket) {
   const sockaddr address{.sa_family = AF_UNIX};
@@ -51,8 +43,18 @@ bool IsTerminationPending() {
          CallbackQueue::HasUnhandledSignal(SIGINT) || CallbackQueue::HasUnhandledSignal(SIGTERM);
 }
 
-std::string GetKeeperBaseName(const Address& listen_address) {
-  return "stripecache-memory-" + FormatAddress(listen_address);
+bool AttachSocket(decltype(&connect) attach, int socket, std::string_view name) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  // An abstract name follows a zero byte, and a path precedes one.
+  const size_t size =
+      name.copy(&address.sun_path[IsSocketPath(name) ? 0 : 1], sizeof address.sun_path - 1);
+  return attach(socket, reinterpret_cast<const sockaddr*>(&address),
+                offsetof(sockaddr_un, sun_path) + 1 + size) == 0;
+}
+
+std::string GetKeeperBaseName(const Address& listen_address, const std::string& directory) {
+  return directory.empty() ? "stripecache-memory-" + FormatAddress(listen_address)
+                           : directory + "/keeper";
 }
 
 std::string GenerateKeeperName(std::string_view base_name) {
@@ -104,7 +106,11 @@ Result<std::map<std::string, FileDescriptor>> ConnectToKeepers(std::vector<std::
       if (!connection.IsValid()) return MakeSystemError("socket");
       if (!BindToAnyName(connection.Get())) return MakeSystemError("bind");
       if (!AttachSocket(connect, connection.Get(), name)) {
-        if (errno == EAGAIN) names.push_back(name);
+        if (errno == EAGAIN) {
+          names.push_back(name);
+        } else if (errno == ECONNREFUSED && IsSocketPath(name)) {
+          unlink(name.c_str());  // Its keeper has ended.
+        }
       } else if (IsPeerSameUser(connection.Get())) {
         fcntl(connection.Get(), F_SETFL, 0);
         sockets[name] = std::move(connection);

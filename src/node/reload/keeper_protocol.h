@@ -1,4 +1,4 @@
-// What a memory keeper and a successor exchange over the keeper's abstract Unix socket.
+// What a memory keeper and a successor exchange over the keeper's Unix socket.
 //
 // The keeper first sends three sections: the inventory, the snapshot and the PoolRegions. A section
 // consists of blocks with a 32-bit size, the last of which is empty. The successor then sends
@@ -37,8 +37,14 @@ struct KeeperRequest {
 inline constexpr KeeperRequest kDiscardStateRequest{.address = 1};
 inline constexpr KeeperRequest kExitRequest{.address = 2};
 
-// The prefix of the socket names of all keepers of the node at `listen_address`.
-std::string GetKeeperBaseName(const Address& listen_address);
+// Any other socket name is abstract, and so belongs to one network namespace.
+inline bool IsSocketPath(std::string_view name) { return name.starts_with('/'); }
+// Passes `name` to `attach`, which is bind or connect.
+bool AttachSocket(decltype(&connect) attach, int socket, std::string_view name);
+
+// The prefix of the socket names of all keepers of a node. `directory` is that of its
+// HandoverDirectory, or empty.
+std::string GetKeeperBaseName(const Address& listen_address, const std::string& directory);
 // The names sort by time. Their random part prevents another user from binding one first.
 std::string GenerateKeeperName(std::string_view base_name);
 

@@ -24,9 +24,8 @@ constexpr size_t kStackBytes = 512 * kKiB;
 
 }  // namespace
 
-MemoryKeeper::MemoryKeeper(const Address& listen_address, Duration retention,
-                           const KeptState& state)
-    : base_name_(GetKeeperBaseName(listen_address)),
+MemoryKeeper::MemoryKeeper(std::string base_name, Duration retention, const KeptState& state)
+    : base_name_(std::move(base_name)),
       state_(state),
       server_options_{.node_pid = getpid(), .retention = retention},
       stack_(new std::byte[kStackBytes]),

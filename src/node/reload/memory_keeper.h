@@ -7,7 +7,7 @@
 #include <string>
 
 #include "common/file_descriptor.h"
-#include "net/address.h"
+#include "common/status.h"
 #include "node/reload/keeper_server.h"
 
 namespace stripecache {
@@ -17,8 +17,8 @@ namespace stripecache {
 // journal/reload.md compares the alternatives.
 class MemoryKeeper {
  public:
-  // `state` must outlive the object.
-  MemoryKeeper(const Address& listen_address, Duration retention, const KeptState& state);
+  // `base_name` is from GetKeeperBaseName. `state` must outlive the object.
+  MemoryKeeper(std::string base_name, Duration retention, const KeptState& state);
   MemoryKeeper(const MemoryKeeper&) = delete;
   MemoryKeeper& operator=(const MemoryKeeper&) = delete;
   // Kills the keeper, so that the exit of the node frees the memory.

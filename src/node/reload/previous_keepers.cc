@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/mman.h>
 
+#include <filesystem>
 #include <set>
 
 #include "common/file.h"
@@ -25,6 +26,22 @@ Result<std::set<std::string>> ListKeeperNames(const std::string& base_name) {
     }
   }
   return names;
+}
+
+Result<std::set<std::string>> ListKeeperPaths(const std::filesystem::path& base_path) {
+  std::set<std::string> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(base_path.parent_path(), error), end;
+       !error && entry != end; entry.increment(error)) {
+    std::error_code type_error;
+    if (entry->is_socket(type_error) &&
+        entry->path().filename().string().starts_with(base_path.filename().string() + "-")) {
+      paths.insert(entry->path());
+    }
+  }
+  if (!error) return paths;
+  return MakeError(StatusCode::kUnavailable, "cannot list --handover-directory: {}",
+                   error.message());
 }
 
 struct KeeperSections {
@@ -95,9 +112,10 @@ class PreviousKeepers::KeeperConnection final : public PreviousMemory {
   bool has_failed_ = false;
 };
 
-Result<Predecessor> PreviousKeepers::FetchPredecessor(const Address& listen_address) {
-  ASSIGN_OR_RETURN(const std::set<std::string> names,
-                   ListKeeperNames(GetKeeperBaseName(listen_address)));
+Result<Predecessor> PreviousKeepers::FetchPredecessor(const std::string& base_name) {
+  ASSIGN_OR_RETURN(const std::set<std::string> names, IsSocketPath(base_name)
+                                                          ? ListKeeperPaths(base_name)
+                                                          : ListKeeperNames(base_name));
   ASSIGN_OR_RETURN(auto sockets, ConnectToKeepers({names.begin(), names.end()}));
   Predecessor predecessor;
   while (!sockets.empty()) {  // The newest is first.

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "common/status.h"
-#include "net/address.h"
 #include "node/reload/predecessor.h"
 
 namespace stripecache {
@@ -16,10 +15,11 @@ namespace stripecache {
 // before that, the keeper waits for the next one.
 class PreviousKeepers {
  public:
-  // Connects to this user's keepers for `listen_address`, on which the process must be listening.
+  // Connects to this user's keepers for `base_name`, which is from GetKeeperBaseName. The
+  // process must be listening on that address, or have locked that directory.
   // Call it once, before the process starts a keeper of its own. Fails, and leaves the memory
   // with the keepers, if their release is below kMinRelease.
-  Result<Predecessor> FetchPredecessor(const Address& listen_address);
+  Result<Predecessor> FetchPredecessor(const std::string& base_name);
   // Returns the crash state that belongs to the inventory of that predecessor, or an empty string.
   std::string TakeCrashState() { return std::exchange(crash_state_, {}); }
   // Makes the keepers discard their inventories and snapshots, and drops the references to them.

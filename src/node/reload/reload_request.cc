@@ -127,10 +127,12 @@ Result<std::optional<ReloadRequest>> ReceiveReloadRequest() {
 }
 
 Status ValidateReloadedOptions(const ReloadedOptions& previous, const ReloadedOptions& current) {
-  for (const auto& [name, field] : {std::pair("--listen", &ReloadedOptions::listen_address),
-                                    {"--advertise", &ReloadedOptions::advertised_address},
-                                    {"--id", &ReloadedOptions::node_id},
-                                    {"--state-file", &ReloadedOptions::state_file}}) {
+  for (const auto& [name, field] :
+       {std::pair("--listen", &ReloadedOptions::listen_address),
+        {"--advertise", &ReloadedOptions::advertised_address},
+        {"--id", &ReloadedOptions::node_id},
+        {"--state-file", &ReloadedOptions::state_file},
+        {"--handover-directory", &ReloadedOptions::handover_directory}}) {
     if (previous.*field == current.*field) continue;
     return MakeError(StatusCode::kInvalidArgument, "a change of {} from {} to {} needs a restart",
                      name, QuoteText(previous.*field), QuoteText(current.*field));

@@ -21,8 +21,10 @@ struct ReloadedOptions {
   std::string advertised_address;
   std::string state_file;
   std::string metrics_address;
+  std::string handover_directory;
 
-  STRIPECACHE_SIZED_FIELDS(node_id, listen_address, advertised_address, state_file, metrics_address)
+  STRIPECACHE_SIZED_FIELDS(node_id, listen_address, advertised_address, state_file, metrics_address,
+                           kAppended, handover_directory)
 };
 
 struct ReloadRequest {

@@ -10,6 +10,7 @@
 #include "node/reload/cluster_check.h"
 #include "node/reload/crash_state.h"
 #include "node/reload/crash_state_writer.h"
+#include "node/reload/keeper_protocol.h"
 #include "node/reload/quorum_check.h"
 #include "protocol/state_envelope.h"
 
@@ -110,12 +111,12 @@ Result<KeptSnapshot> DecodeKeptCrashState(std::string_view crash_state,
 RestartableNode::RestartableNode(Environment& environment, const Address& listen_address,
                                  ReloadedOptions options, Duration retention)
     : environment_(environment),
-      listen_address_(listen_address),
+      keeper_base_name_(GetKeeperBaseName(listen_address, options.handover_directory)),
       options_(std::move(options)),
-      keeper_(listen_address, retention, kept_state_) {}
+      keeper_(keeper_base_name_, retention, kept_state_) {}
 
 Status RestartableNode::CreateNode(NodeOptions options, const Credentials& credentials) {
-  ASSIGN_OR_RETURN(Predecessor predecessor, previous_keepers_.FetchPredecessor(listen_address_));
+  ASSIGN_OR_RETURN(Predecessor predecessor, previous_keepers_.FetchPredecessor(keeper_base_name_));
   RETURN_IF_ERROR(PrepareSnapshot(predecessor, credentials, options.controllers));
   predecessor.on_pool_created = [this](std::shared_ptr<MemoryPool> pool) {
     pool_ = std::move(pool);

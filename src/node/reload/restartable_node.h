@@ -54,7 +54,7 @@ class RestartableNode {
   void MonitorKeeper();
 
   Environment& environment_;
-  const Address listen_address_;
+  const std::string keeper_base_name_;
   const ReloadedOptions options_;
   PreviousKeepers previous_keepers_;
   std::optional<SnapshotCause> snapshot_cause_;
