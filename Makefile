@@ -38,6 +38,10 @@ OLD_CONDA_PACKAGES = python=3.11 pytest numpy=1.26 pandas=2.2 pyarrow=16 polars=
 S3_CONDA_DIRECTORY ?= $(CURDIR)/build-tools/conda-s3
 S3_CONDA_PACKAGES = python=3.11 pytest pytest-xdist boto3 numpy pyarrow polars python-duckdb \
 	duckdb-extension-httpfs minio-server r-arrow r-dplyr rclone
+KUBERNETES_CONDA_DIRECTORY ?= $(CURDIR)/build-tools/conda-kubernetes
+KUBERNETES_CONDA_PACKAGES = etcd kubernetes-helm=4 kubernetes-server=1.34 kubernetes-client=1.34
+KUBERNETES_ENVIRONMENT = STRIPECACHE_KUBERNETES_DIRECTORY="$(KUBERNETES_CONDA_DIRECTORY)/bin"
+IMAGE ?= stripecache:$(shell sed -n 's/^appVersion: //p' packaging/helm/stripecache/Chart.yaml)
 
 # Release 0.3.1, from which `make test-upgrade` starts.
 RELEASED_COMMITS = be5ca7b
@@ -54,7 +58,7 @@ list_files = git ls-files -z --cached --others --exclude-standard
 .PHONY: build build-all build-released clean conda-tools configure deb demo lint lint-cpp \
 	lint-format lint-scripts lint-tools old-conda-tools s3-conda-tools test test-conda \
 	test-integration test-s3-clients test-tools test-unit test-upgrade test-built-wheels \
-	test-wheels wheels
+	test-wheels wheels image kubernetes-tools test-chart test-kubernetes
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target product
@@ -103,6 +107,9 @@ deb: build
 	@scripts/install-packages.sh dpkg-dev file
 	cd $(BUILD_DIRECTORY) && cpack
 
+image:
+	docker build --file packaging/container/Dockerfile --tag $(IMAGE) .
+
 lint: lint-format lint-scripts lint-cpp
 
 lint-format:
@@ -123,6 +130,9 @@ old-conda-tools:
 
 s3-conda-tools:
 	@scripts/install-conda-packages.sh "$(S3_CONDA_DIRECTORY)" $(S3_CONDA_PACKAGES)
+
+kubernetes-tools:
+	@scripts/install-conda-packages.sh "$(KUBERNETES_CONDA_DIRECTORY)" $(KUBERNETES_CONDA_PACKAGES)
 
 lint-tools: conda-tools
 	@scripts/install-packages.sh $(LINT_PACKAGES)
@@ -145,6 +155,16 @@ test-conda: conda-tools old-conda-tools test-tools build test-s3-clients
 test-s3-clients: s3-conda-tools test-tools build
 	$(TEST_ENVIRONMENT) PATH="$$PATH:$(S3_CONDA_DIRECTORY)/bin" "$(S3_CONDA_DIRECTORY)/bin/python" \
 		-m pytest $(PYTEST_OPTIONS) tests/integration/test_s3*.py
+
+# Lints the Helm chart, and installs it in an API server that runs no pod.
+test-chart: kubernetes-tools test-tools build
+	$(TEST_ENVIRONMENT) $(KUBERNETES_ENVIRONMENT) $(PYTHON) -m pytest tests/integration/test_chart.py
+
+# Runs the chart's pods on emulated hosts, which requires root.
+test-kubernetes: test-chart
+	@scripts/install-packages.sh curl jq
+	$(TEST_ENVIRONMENT) $(KUBERNETES_ENVIRONMENT) $(PYTHON) -m pytest \
+		tests/integration/test_python_kubernetes.py
 
 wheels:
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) scripts/build-wheels.sh build-tools/wheels \

@@ -53,6 +53,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [The local cluster and the command line](local-cluster.md)
 - [What `/ready` means](readiness.md)
 - [A node as a container's first process](container-first-process.md)
+- [Keeping memory when a pod is replaced](pod-handover.md)
 - [Dropping the releases before 0.3.1](dropping-old-releases.md)
 - [Named tokens and the table of namespaces](named-tokens.md)
 
