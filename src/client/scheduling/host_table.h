@@ -34,11 +34,12 @@ struct LinkTable {
   std::atomic<TimePoint> paced_until;          // See LinkScheduler::paced_until_.
   std::atomic<TimePoint> unqueued_reply_time;  // See LinkWindow::IsUnqueuedDelay.
   std::atomic<TimePoint> competition_time;     // When transfers last overlapped.
-  std::atomic<uint64_t> stall_bytes;           // These two are a LinkWindow::Allowance.
+  std::atomic<uint64_t> stall_bytes;           // These two belong to a LinkWindow::Allowance.
   std::atomic<uint64_t> sender_bytes;
   std::atomic<TimePoint> allowance_time;
   // No slot from this index on has been used, so readers skip their cache lines.
   alignas(64) std::atomic<uint64_t> end_slot_index;
+  std::atomic<uint64_t> processing_bytes;  // Also part of the allowance, and padding in 0.3.1.
   std::array<Slot, 128> slots;
 };
 

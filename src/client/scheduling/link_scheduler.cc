@@ -283,6 +283,7 @@ void LinkScheduler::IssueGrants() {
     if (const Duration delay = ComputeGrantDelay(now, window_bytes, request_bytes, priority);
         delay > 0s) {
       demand_ = {priority, most_urgent.transfer->GetUnrequestedBytes()};
+      backlog_start_time_ = std::min(backlog_start_time_, now);
       if (delay != Duration::max()) ScheduleCheck(now, delay);
       break;
     }
@@ -301,12 +302,15 @@ void LinkScheduler::IssueGrants() {
       RemoveTransfer(transfer);
     }
   }
+  if (queue_.empty()) backlog_start_time_ = TimePoint::max();
   PublishState(now);
 }
 
 void LinkScheduler::RecordReply(TimePoint request_time, TimePoint now, bool is_idle_round_trip) {
   const Duration delay = now - request_time;
   is_idle_round_trip ? window_.RecordIdleRoundTrip(delay) : window_.RecordReplyDelay(delay);
+  if (opposite_ == nullptr && request_time > backlog_start_time_)
+    window_.RecordBackloggedReply(delay);
   if (window_.IsUnqueuedDelay(delay)) {
     window_.RecordUnqueuedReply();
     if (share_) share_->PublishUnqueuedReply(now);

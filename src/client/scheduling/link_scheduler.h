@@ -143,6 +143,8 @@ class LinkScheduler {
   uint64_t delivered_bytes_ = 0;
   TimePoint measured_until_;   // Earlier time has been reported to window_, or does not count.
   TimePoint wait_start_time_;  // Of the latest grant, or the start of the activity.
+  // Since when transfers have waited without a break.
+  TimePoint backlog_start_time_ = TimePoint::max();
   TimePoint paced_until_;  // When the granted bytes would all have been requested at an even pace.
   TimePoint other_progress_time_;  // When other processes last received bytes, or claimed none.
   TimePoint own_progress_time_;

@@ -110,6 +110,7 @@ bool LinkShare::HasCompetitionSince(TimePoint start_time, TimePoint now) const {
 void LinkShare::PublishAllowance(TimePoint now, const LinkWindow::Allowance& allowance) {
   table_.stall_bytes.store(allowance.stall_bytes, kRelaxed);
   table_.sender_bytes.store(allowance.sender_bytes, kRelaxed);
+  table_.processing_bytes.store(allowance.processing_bytes, kRelaxed);
   table_.allowance_time.store(now, kRelaxed);
 }
 
@@ -117,7 +118,8 @@ std::optional<LinkWindow::Allowance> LinkShare::ReadAllowance(TimePoint start_ti
                                                               TimePoint now) const {
   if (!IsBetween(table_.allowance_time, start_time, now)) return std::nullopt;
   return LinkWindow::Allowance{table_.stall_bytes.load(kRelaxed),
-                               table_.sender_bytes.load(kRelaxed)};
+                               table_.sender_bytes.load(kRelaxed),
+                               table_.processing_bytes.load(kRelaxed)};
 }
 
 }  // namespace stripecache

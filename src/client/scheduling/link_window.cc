@@ -35,6 +35,13 @@ constexpr Duration kMinStallTime = 1ms;
 constexpr Duration kMaxStallTime = 150ms;
 constexpr uint64_t kMaxStallBytes = 16 * kMiB;
 
+// processing_bytes_ settles where one backlogged reply in kRepliesPerShortQueue waits less than
+// kShortQueueTime. Its limit keeps the window near a switch's buffer of 2 MB.
+constexpr Duration kShortQueueTime = 400us;
+constexpr uint64_t kRepliesPerShortQueue = 16;
+constexpr uint64_t kProcessingStepBytes = 32 * kKiB;
+constexpr uint64_t kMaxProcessingBytes = 768 * kKiB;
+
 // Limits on the bytes that wait in senders, for a core or for TCP's own window.
 // Senders within kMaxLocalRoundTrip get none: they catch up in a burst that no pace can limit.
 constexpr Duration kMaxLocalRoundTrip = 300us;
@@ -65,7 +72,7 @@ uint64_t LinkWindow::GetMaxQueueSize() const {
 // Larger requests arrive as bursts, and leave more of the window unused between them.
 uint64_t LinkWindow::GetRequestSize(uint64_t window_bytes) const {
   const uint64_t max_bytes = std::max(
-      std::max(256 * kKiB, stall_bytes_ / 16),
+      std::max(256 * kKiB + processing_bytes_ / kMinRequestCount, stall_bytes_ / 16),
       fixed_bytes_ ? kMaxRequestBytes : std::min(GetTransferSize(kRequestTime), kMaxRequestBytes));
   return std::clamp(window_bytes / kMinRequestCount, kBlockBytes, max_bytes) / kBlockBytes *
          kBlockBytes;
@@ -74,6 +81,8 @@ uint64_t LinkWindow::GetRequestSize(uint64_t window_bytes) const {
 void LinkWindow::SetAllowance(const Allowance& allowance) {
   if (allowance.stall_bytes <= kMaxStallBytes) stall_bytes_ = allowance.stall_bytes;
   if (allowance.sender_bytes <= kMaxSenderBytes) sender_bytes_ = allowance.sender_bytes;
+  if (allowance.processing_bytes <= kMaxProcessingBytes)
+    processing_bytes_ = allowance.processing_bytes;
 }
 
 Duration LinkWindow::GetTransferTime(uint64_t size_bytes) const {
@@ -95,6 +104,21 @@ void LinkWindow::RecordReplyDelay(Duration delay) {
 void LinkWindow::RecordIdleRoundTrip(Duration delay) {
   round_trip_time_ += round_trip_time_ / 64;
   RecordReplyDelay(delay);
+}
+
+// The time that cores take varies, so the queue is nearly empty at times even if its mean is long.
+void LinkWindow::RecordBackloggedReply(Duration delay) {
+  // On a slower link, the queue of kMaxQueueDelay covers that time.
+  const uint64_t excess_bytes = std::max(GetTransferSize(kMaxQueueDelay), kMiB) - kMiB;
+  const uint64_t max_bytes = IsLongPath() ? 0 : std::min(excess_bytes, kMaxProcessingBytes);
+  if (delay - round_trip_time_ >= kShortQueueTime) {
+    processing_bytes_ -=
+        std::min(processing_bytes_, kProcessingStepBytes / (kRepliesPerShortQueue - 1));
+  } else if (processing_bytes_ < max_bytes) {
+    processing_bytes_ = std::min(processing_bytes_ + kProcessingStepBytes, max_bytes);
+  } else {
+    processing_bytes_ -= std::min(processing_bytes_ - max_bytes, kProcessingStepBytes);
+  }
 }
 
 void LinkWindow::RecordDelivery(uint64_t size_bytes, Duration busy_time) {
@@ -127,7 +151,11 @@ void LinkWindow::UpdateStallBytes(uint64_t size_bytes, Duration gap) {
   round_.idle_time += idle_time;
   stall_bytes_ -= stall_bytes_ * std::min(gap, kStallGrowthTime) / kStallDecayTime;
   stall_bytes_ += window_bytes * std::min(idle_time, kStallGrowthTime) / kStallGrowthTime;
-  stall_bytes_ = std::min(stall_bytes_, kMaxStallBytes);
+  // Local senders all answer at once after a stall, so the switch has to buffer the whole window.
+  const uint64_t max_bytes = round_trip_time_ <= kMaxLocalRoundTrip
+                                 ? std::min(GetMaxQueueSize() + kMaxProcessingBytes, kMaxStallBytes)
+                                 : kMaxStallBytes;
+  stall_bytes_ = std::min(stall_bytes_, max_bytes);
 }
 
 // A round may only have read the bytes that arrived during a stall in the previous one, or that

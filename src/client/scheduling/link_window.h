@@ -15,19 +15,21 @@ namespace stripecache {
 // processes that share a HostTable. It follows the queueing delay, so it also yields to traffic
 // that it cannot count. It changes once in each round, which is the delivery of one window.
 //
-// Two allowances have no effect while that keeps the link busy. One covers stalls of the client,
-// the nodes or the path, and the other the bytes that wait in slow senders.
-// journal/transfer-scheduling.md and journal/stalls-and-long-paths.md compare other rules.
+// Three allowances have no effect while that keeps the link busy. They cover stalls of the client,
+// the nodes or the path, the bytes that wait in distant senders, and the time in which the cores of
+// both ends process a request. journal/transfer-scheduling.md, journal/stalls-and-long-paths.md and
+// journal/processing-allowance.md compare other rules.
 class LinkWindow {
  public:
   // The link stays busy while one of this many requests is being replaced by the next.
   static constexpr int kMinRequestCount = 4;
 
   // For bytes that are neither on the path nor in the link's queue. `stall_bytes` is a lower bound
-  // on the window, and `sender_bytes` adds to it.
+  // on the window, and the others add to it.
   struct Allowance {
     uint64_t stall_bytes = 0;
     uint64_t sender_bytes = 0;
+    uint64_t processing_bytes = 0;
   };
 
   // See ClientTuning::fixed_window_bytes. With `is_uplink`, only whole requests count as delivered.
@@ -35,7 +37,7 @@ class LinkWindow {
       : fixed_bytes_(fixed_bytes), is_uplink_(is_uplink) {}
 
   uint64_t GetSize() const { return fixed_bytes_.value_or(GetPacedSize() + sender_bytes_); }
-  Allowance GetAllowance() const { return {stall_bytes_, sender_bytes_}; }
+  Allowance GetAllowance() const { return {stall_bytes_, sender_bytes_, processing_bytes_}; }
   // Takes that of the process that has last used the link. Ignores parts that are out of range.
   void SetAllowance(const Allowance& allowance);
   // Returns whether the bandwidth-delay product exceeds the queue, so that requests need a pace.
@@ -66,6 +68,8 @@ class LinkWindow {
   void RecordReplyDelay(Duration delay);
   // The same for a request that none of the client's own bytes preceded.
   void RecordIdleRoundTrip(Duration delay);
+  // Also call this for a request that has waited for the window.
+  void RecordBackloggedReply(Duration delay);
   // Records that a transfer had more to request than its first requests covered.
   void RecordBacklog() { round_.has_backlog = true; }
   // Records that a request had to wait for the window, and not only for its pace.
@@ -92,7 +96,7 @@ class LinkWindow {
 
   // Isolated stalls leave stall_bytes_ below size_bytes_, and so cannot overflow the switch's
   // buffer.
-  uint64_t GetPacedSize() const { return std::max(size_bytes_, stall_bytes_); }
+  uint64_t GetPacedSize() const { return std::max(size_bytes_ + processing_bytes_, stall_bytes_); }
   // `gap` is the time without a delivery that `size_bytes` have ended.
   void UpdateStallBytes(uint64_t size_bytes, Duration gap);
   void EndRound();
@@ -105,6 +109,7 @@ class LinkWindow {
   uint64_t size_bytes_ = 512 * kKiB;
   uint64_t stall_bytes_ = 0;
   uint64_t sender_bytes_ = 0;
+  uint64_t processing_bytes_ = 0;
   int process_count_ = 1;
   // Both are since the latest delivery.
   Duration current_gap_{0};

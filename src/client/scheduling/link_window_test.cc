@@ -5,14 +5,13 @@
 namespace stripecache {
 namespace {
 
-// A reader that always has more to request, on an idealized path of 4 Gbit/s.
+// A reader that always has more to request, on an idealized path, by default of 4 Gbit/s.
 class LinkWindowTest : public testing::Test {
  protected:
-  static constexpr uint64_t kBytesPerMicrosecond = 500;
   static constexpr uint64_t kPieceBytes = 32 * kKiB;
 
-  static Duration GetLinkTime(uint64_t size_bytes) {
-    return Duration(size_bytes * 1000 / kBytesPerMicrosecond);
+  Duration GetLinkTime(uint64_t size_bytes) const {
+    return Duration(size_bytes * 1000 / bytes_per_microsecond_);
   }
 
   // Delivers `count` windows, each of which takes at least a round trip plus `stall_time`. Returns
@@ -39,12 +38,20 @@ class LinkWindowTest : public testing::Test {
     return utilization;
   }
 
+  void RecordBackloggedReplies(int replies_per_short_queue) {
+    for (int index = 0; index < 1000; ++index) {
+      const Duration queue_delay = index % replies_per_short_queue == 0 ? 100us : 800us;
+      window_.RecordBackloggedReply(round_trip_time_ + queue_delay);
+    }
+  }
+
   void SetRoundTripTime(Duration round_trip_time) {
     round_trip_time_ = round_trip_time;
     window_.RecordIdleRoundTrip(round_trip_time);
   }
 
   LinkWindow window_{std::nullopt, /*is_uplink=*/false};
+  uint64_t bytes_per_microsecond_ = 500;
   Duration round_trip_time_{0};
   Duration sender_delay_{0};  // Of all but the fastest sender.
 };
@@ -87,6 +94,36 @@ TEST_F(LinkWindowTest, IsolatedStallsDoNotEnlargeTheWindow) {
   }
 }
 
+TEST_F(LinkWindowTest, StallsOnALocalLinkKeepTheWindowWithinASwitchBuffer) {
+  SetRoundTripTime(100us);
+  DeliverWindows(50);
+  DeliverWindows(50, 20ms);
+  EXPECT_GT(window_.GetSize(), kMiB * 5 / 4);
+  EXPECT_LT(window_.GetSize(), 2'000'000);
+}
+
+TEST_F(LinkWindowTest, ProcessingAllowanceFollowsTheShareOfRepliesWithAShortQueue) {
+  bytes_per_microsecond_ = 1250;
+  SetRoundTripTime(100us);
+  DeliverWindows(50);
+  const uint64_t normal_bytes = window_.GetSize();
+  const uint64_t normal_request_bytes = window_.GetRequestSize(normal_bytes);
+  RecordBackloggedReplies(/*replies_per_short_queue=*/4);
+  EXPECT_GT(window_.GetSize(), normal_bytes + 512 * kKiB);
+  EXPECT_LT(window_.GetSize(), 2 * kMiB);
+  EXPECT_GT(window_.GetRequestSize(window_.GetSize()), normal_request_bytes);
+  RecordBackloggedReplies(/*replies_per_short_queue=*/100);
+  EXPECT_LT(window_.GetSize(), normal_bytes + 64 * kKiB);
+}
+
+TEST_F(LinkWindowTest, SlowLinkGetsNoProcessingAllowance) {
+  bytes_per_microsecond_ = 125;
+  SetRoundTripTime(100us);
+  DeliverWindows(50);
+  RecordBackloggedReplies(/*replies_per_short_queue=*/1);
+  EXPECT_EQ(window_.GetAllowance().processing_bytes, 0);
+}
+
 TEST_F(LinkWindowTest, PauseAddsNoBytesForStalls) {
   SetRoundTripTime(500us);
   DeliverWindows(50);
@@ -102,7 +139,7 @@ TEST_F(LinkWindowTest, FillsALongPathWithin30RoundTrips) {
 }
 
 TEST_F(LinkWindowTest, IgnoresAnAllowanceOutOfRange) {
-  window_.SetAllowance({kGiB, kGiB});
+  window_.SetAllowance({kGiB, kGiB, kGiB});
   EXPECT_LE(window_.GetSize(), kMiB);
 }
 

@@ -20,6 +20,8 @@ namespace {
 // The plain text of one system call. journal/tls.md compares sizes.
 constexpr size_t kBatchBytes = 256 * kKiB;
 static_assert(kBatchBytes + 2 * kMaxRecordContentBytes <= CiphertextBuffer::kSizeBytes);
+// The link carries the start of a write while the rest is being encrypted.
+constexpr size_t kFirstBatchBytes = 64 * kKiB;
 constexpr size_t kMaxExtraReceiveCount = 8;
 // What OpenSSL allocates for a connection until its handshake is complete.
 constexpr size_t kHandshakeBytes = 48 * kKiB;
@@ -414,9 +416,11 @@ Result<size_t> TlsStream::WritePlainText(std::span<iovec> buffers, bool has_more
   // What the socket does not accept would stay in this stream's memory.
   constexpr size_t kUnit = kMaxRecordContentBytes;
   size_t space = requested_size > kUnit ? GetSendBufferSpace(socket_) : 0;
+  size_t max_batch_size = kFirstBatchBytes;
   while (size < requested_size) {
     const size_t batch_size =
-        std::min(requested_size - size, std::clamp(space - space % kUnit, kUnit, kBatchBytes));
+        std::min(requested_size - size, std::clamp(space - space % kUnit, kUnit, max_batch_size));
+    max_batch_size = kBatchBytes;
     const Result<std::span<char>> output = EncryptBuffers(cursor, batch_size);
     if (!output.IsOk()) return failure_ = output.GetStatus();
     size += batch_size;
