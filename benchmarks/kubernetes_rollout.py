@@ -24,6 +24,10 @@ def find_log_time(path: Path, text: str) -> float:
     return datetime.datetime.fromisoformat(line.split()[0]).timestamp()
 
 
+def read_available_bytes() -> int:
+    return int(Path("/proc/meminfo").read_text().split("MemAvailable:")[1].split()[0]) * 1024
+
+
 def summarize_values(values: list[float]) -> dict[str, float]:
     return {f.__name__: round(f(values), 3) for f in (statistics.median, statistics.fmean, max)}
 
@@ -36,20 +40,16 @@ def measure_rollout(arguments: argparse.Namespace, directory: Path) -> dict[str,
         load = CheckedLoad(client, arguments.objects, arguments.object_bytes)
         nodes = cluster.get_status()["nodes"]
         old_logs = {pod.host: pod.log_path for pod in cluster.list_node_pods()}
-
-        def list_new_logs() -> dict[str, Path]:
-            pods = [pod for pod in cluster.list_node_pods() if pod.is_ready]
-            return {pod.host: pod.log_path for pod in pods if pod.log_path != old_logs[pod.host]}
-
+        available_bytes = [read_available_bytes()]
         with load:
             start_time = time.monotonic()
             cluster.set_image(2)
-            if arguments.handovers:
-                cluster.wait_until(lambda: len(list_new_logs()) >= arguments.handovers, "ready")
-            else:
-                cluster.wait_for_rollout(timeout=3600)
+            while time.monotonic() < start_time + arguments.seconds and not cluster.is_updated():
+                available_bytes.append(read_available_bytes())
+                time.sleep(0.2)
             rollout_seconds = time.monotonic() - start_time
-        new_logs = list_new_logs()
+            pods = [pod for pod in cluster.list_node_pods() if pod.is_ready]
+        new_logs = {pod.host: pod.log_path for pod in pods if pod.log_path != old_logs[pod.host]}
         evicted_count = cluster.get_status()["evicted_object_count"]
     exit_times = {host: find_log_time(old_logs[host], "handing over") for host in new_logs}
 
@@ -69,6 +69,7 @@ def measure_rollout(arguments: argparse.Namespace, directory: Path) -> dict[str,
         "seconds_until_serving": summarize_delays("inherited"),
         "seconds_until_moved": summarize_delays("has moved"),
         "seconds_until_redundant": summarize_delays("ready: the cluster"),
+        "peak_extra_memory_bytes": available_bytes[0] - min(available_bytes),
         "get_count": len(load.latencies),
         "get_p99_seconds": round(statistics.quantiles(load.latencies, n=100)[-1], 3),
         "get_seconds": summarize_values(load.latencies),
@@ -85,7 +86,7 @@ def main() -> None:
     parser.add_argument("--megabytes", type=int, default=128, help="the memory of each node")
     parser.add_argument("--objects", type=int, default=2000)
     parser.add_argument("--object-bytes", type=int, default=400_000)
-    parser.add_argument("--handovers", type=int, help="stop once this many new pods are ready")
+    parser.add_argument("--seconds", type=int, default=3600, help="limit on the rollout")
     parser.add_argument("--set", action="append", default=[], help="as for helm")
     parser.add_argument("--directory", type=Path, help="an empty directory that keeps the logs")
     arguments = parser.parse_args()

@@ -42,3 +42,4 @@ A turn needs a margin of one chunk, not a healthy cluster, because with 1% of th
 | found by | failure | fix |
 | --- | --- | --- |
 | the test of a rollback | A node that got SIGTERM within 40 ms of its start had only inherited chunks and no group. It drained without waiting for the standby, and lost its memory. | Inherited chunks count as groups. |
+| the rollout test | With `minReadySeconds: 10`, the last old pod stayed for 3 minutes, until an edit of the DaemonSet. The likely cause is that the controller keeps only the earliest of its delayed requeues. | No `minReadySeconds`. A pod is ready only after its memory has moved anyway. |

@@ -76,16 +76,14 @@ class KubernetesCluster(contextlib.ExitStack):
     def set_image(self, tag, *settings):
         self.api.apply_chart(*settings, options=[f"--set-string=image.tag={tag}"])
 
-    def wait_for_rollout(self, timeout=600):
-        def is_complete():
-            resource = self.api.call_api("GET", DAEMON_SET_PATH)
-            status = resource["status"]
-            counts = {status.get("updatedNumberScheduled"), status.get("numberAvailable")}
-            counts |= {status["desiredNumberScheduled"], len(self.list_node_pods())}
-            is_current = status["observedGeneration"] == resource["metadata"]["generation"]
-            return is_current and len(counts) == 1
-
-        self.wait_until(is_complete, "the rollout is complete", timeout)
+    def is_updated(self):
+        """Whether each host has a ready node pod of the current revision, and no other."""
+        resource = self.api.call_api("GET", DAEMON_SET_PATH)
+        status = resource["status"]
+        counts = {status.get("updatedNumberScheduled"), status.get("numberAvailable")}
+        counts |= {status["desiredNumberScheduled"], len(self.list_node_pods())}
+        is_current = status["observedGeneration"] == resource["metadata"]["generation"]
+        return is_current and len(counts) == 1
 
     def get_status(self):
         """Like `kubectl exec` in the controller's pod."""

@@ -41,7 +41,7 @@ def test_missing_image_stops_no_node_and_the_next_rollout_keeps_the_memory(clust
     cluster.wait_until(lambda: len(cluster.list_node_pods()) > HOST_COUNT, "new pods exist")
     assert not any(pod.deletion.is_set() for pod in old_pods)
     cluster.set_image(2)
-    cluster.wait_for_rollout()
+    cluster.wait_until(cluster.is_updated, "the rollout is complete")
     assert_new_pods_have_the_memory(cluster, old_pods)
     nodes = [node for node in cluster.get_status()["nodes"] if node["state"] != "dead"]
     assert {(node["id"], node["rack"], node["zone"]) for node in nodes} == {
@@ -55,7 +55,7 @@ def test_missing_image_stops_no_node_and_the_next_rollout_keeps_the_memory(clust
 def test_deletion_of_all_pods_keeps_the_memory(cluster):
     old_pods = cluster.list_node_pods()
     cluster.api.run_client("kubectl", "delete", "pods", "-l", "app.kubernetes.io/component=node")
-    cluster.wait_for_rollout()
+    cluster.wait_until(cluster.is_updated, "the rollout is complete")
     assert_new_pods_have_the_memory(cluster, old_pods)
 
 

@@ -15,7 +15,7 @@ spec:
   updateStrategy:
     type: RollingUpdate
     rollingUpdate: {maxSurge: {{ .Values.node.maxSurge }}, maxUnavailable: 0}
-  minReadySeconds: 10
+  # No minReadySeconds: with a surge, the DaemonSet controller can miss its end for the last pod.
   template:
     metadata:
       labels:
