@@ -13,6 +13,12 @@
 
 #include "node/reload/keeper_protocol.h"
 
+#ifdef __SANITIZE_THREAD__
+#include <sanitizer/tsan_interface.h>
+
+extern "C" void IgnoreThreadAccesses() __asm__("__tsan_ignore_thread_begin");
+#endif
+
 // glibc's clone under its other name, because ThreadSanitizer intercepts `clone` as a fork.
 extern "C" int CloneProcess(int (*run)(void*), void* stack, int flags, void* argument,
                             ...) __asm__("__clone");
@@ -22,6 +28,22 @@ namespace {
 
 constexpr size_t kStackBytes = 512 * kKiB;
 
+#ifdef __SANITIZE_THREAD__
+// ThreadSanitizer locks a thread's event trace from time to time, so a killed node can leave that
+// of its main thread locked. A keeper therefore runs as a fiber, which has a trace of its own. Its
+// accesses are ignored, because the sanitizer cannot see that the node's threads have ended.
+void* keeper_fiber = nullptr;
+
+void* CreateKeeperFiber() {
+  void* const main_fiber = __tsan_get_current_fiber();
+  void* const fiber = __tsan_create_fiber(0);
+  __tsan_switch_to_fiber(fiber, __tsan_switch_to_fiber_no_sync);
+  IgnoreThreadAccesses();
+  __tsan_switch_to_fiber(main_fiber, __tsan_switch_to_fiber_no_sync);
+  return fiber;
+}
+#endif
+
 }  // namespace
 
 MemoryKeeper::MemoryKeeper(std::string base_name, Duration retention, const KeptState& state)
@@ -29,7 +51,11 @@ MemoryKeeper::MemoryKeeper(std::string base_name, Duration retention, const Kept
       state_(state),
       server_options_{.node_pid = getpid(), .retention = retention},
       stack_(new std::byte[kStackBytes]),
-      thread_stack_(stack_.get() + kStackBytes / 2) {}
+      thread_stack_(stack_.get() + kStackBytes / 2) {
+#ifdef __SANITIZE_THREAD__
+  keeper_fiber = CreateKeeperFiber();
+#endif
+}
 
 bool MemoryKeeper::PollProcess() {
   int wait_status = 0;
@@ -98,8 +124,11 @@ Status MemoryKeeper::StartProcess() {
 [[gnu::no_sanitize("address", "thread", "undefined")]] int MemoryKeeper::RunKeeperThread(
     void* keeper) {
   const auto* self = static_cast<const MemoryKeeper*>(keeper);
-  if (char byte = 0; syscall(SYS_read, self->exit_pipe_reader_, &byte, 1) == 0)
-    ServeSuccessors(self->state_, self->server_options_);
+  if (char byte = 0; syscall(SYS_read, self->exit_pipe_reader_, &byte, 1) != 0) return 0;
+#ifdef __SANITIZE_THREAD__
+  __tsan_switch_to_fiber(keeper_fiber, __tsan_switch_to_fiber_no_sync);
+#endif
+  ServeSuccessors(self->state_, self->server_options_);
   return 0;
 }
 
