@@ -67,7 +67,7 @@ def test_chart_has_the_version_of_the_program():
         ("node.memoryLimit=8GB", "node.memoryLimit must be at least"),
         ("node.count=6", "must exceed twice the cluster.parity"),
         ("controller.replicas=2", "requires controller.etcd.endpoints"),
-        ("tls.secretName=tls", "requires tls.serverName"),
+        ("tls.serverName=cache.example", "requires tls.secretName"),
     ],
 )
 def test_invalid_value_is_refused(api, setting, message):

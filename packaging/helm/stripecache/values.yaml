@@ -22,9 +22,11 @@ credentials:
 
 tls:
   mode: required
-  # A Secret with tls.crt, tls.key and ca.crt for nodes and controllers, and the DNS name in that
-  # certificate. Without them, TLS authenticates the servers by the tokens.
+  # A Secret with tls.crt and tls.key for nodes and controllers. Without one, TLS authenticates the
+  # servers by the tokens.
   secretName: ""
+  # The DNS name in that certificate. It makes all pods verify servers with the Secret's ca.crt, so
+  # in a running cluster, set it in a second upgrade.
   serverName: ""
 
 node:
@@ -36,7 +38,8 @@ node:
   memory: 8GB
   memoryLimit: ""  # Of the container. The default is 16/15 of `memory`.
   cpu: "1"
-  # Labels of the hosts. A host without the first is a rack of its own.
+  # Labels of the hosts. A host without the first is a rack of its own. Surviving the loss of a
+  # zone can cost memory, which an empty zoneLabel avoids.
   rackLabel: topology.kubernetes.io/rack
   zoneLabel: topology.kubernetes.io/zone
   # The release uses the subdirectory NAMESPACE/NAME, for its state files and sockets.

@@ -135,9 +135,9 @@ readinessProbe:
 {{/* The options with which a daemon or the command line connects to nodes and controllers. */}}
 {{- define "stripecache.tlsArguments" -}}
 - --tls={{ .Values.tls.mode }}
-{{- if .Values.tls.secretName }}
+{{- with .Values.tls.serverName }}
 - --tls-ca-file=/etc/stripecache/ca.crt
-- {{ printf "--tls-server-name=%s" (required "tls.secretName requires tls.serverName" .Values.tls.serverName) | quote }}
+- {{ printf "--tls-server-name=%s" . | quote }}
 {{- end }}
 {{- end }}
 
@@ -172,9 +172,9 @@ that the pod needs, and the name of the Secret with its certificate, which may b
             {{- range index . 1 }}
             - {key: {{ . }}, path: {{ . }}}
             {{- end }}
-      {{- with (first .).Values.tls.secretName }}
+      {{- if (first .).Values.tls.serverName }}
       - secret:
-          name: {{ quote . }}
+          name: {{ required "tls.serverName requires tls.secretName" (first .).Values.tls.secretName | quote }}
           items: [{key: ca.crt, path: ca.crt}]
       {{- end }}
       {{- with last . }}
@@ -193,7 +193,7 @@ that the pod needs, and the name of the Secret with its certificate, which may b
 - {name: STRIPECACHE_ADDRESS, value: {{ include "stripecache.seeds" . | quote }}}
 - {name: STRIPECACHE_TOKEN_FILE, value: /etc/stripecache/admin.token}
 - {name: STRIPECACHE_TLS, value: {{ quote .Values.tls.mode }}}
-{{- if .Values.tls.secretName }}
+{{- if .Values.tls.serverName }}
 - {name: STRIPECACHE_TLS_CA_FILE, value: /etc/stripecache/ca.crt}
 - {name: STRIPECACHE_TLS_SERVER_NAME, value: {{ quote .Values.tls.serverName }}}
 {{- end }}
