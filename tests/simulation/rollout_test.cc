@@ -1,5 +1,6 @@
-// A rollout that replaces one node at a time with an empty one, and waits only for its readiness.
+// Rollouts that replace one node at a time with an empty one, or hand over the memory of many.
 
+#include "node/membership/handover_check.h"
 #include "node/membership/readiness_check.h"
 #include "simulation/full_cache_fixture.h"
 
@@ -36,6 +37,29 @@ class RolloutTest : public FullCacheFixture {
     return WaitForReadiness(node, 30min);
   }
 
+  // Requests the handovers of the first `node_count` nodes at once. Each successor starts a second
+  // after its predecessor's exit. Returns how many have started before `timeout` without progress.
+  size_t HandOverNodes(size_t node_count, Duration timeout) {
+    std::vector<std::optional<HandoverCheck>> checks(node_count);
+    std::vector<size_t> passed_indexes;
+    for (size_t index = 0; index < node_count; ++index)
+      checks[index].emplace(*GetNode(index).node, [&, index] { passed_indexes.push_back(index); });
+    size_t count = 0;
+    while (count < node_count &&
+           GetNetwork().RunUntil([&] { return passed_indexes.size() > count; }, timeout)) {
+      const size_t index = passed_indexes[count++];
+      checks[index].reset();
+      SimulatedNode& node = GetNode(index);
+      const Predecessor predecessor = node.StopWithMemory(/*is_reload=*/false);
+      EXPECT_THAT(ListKeysBelow(1), testing::IsEmpty()) << index;
+      GetNetwork().RunUntil([&] { return passed_indexes.size() > count; }, 1s);
+      EXPECT_LE(passed_indexes.size(), count + 1) << "more than two nodes are absent";
+      node.process = &GetNetwork().AddProcess();
+      cluster->RestartNode(node, predecessor);
+    }
+    return count;
+  }
+
   uint64_t CountStalls() { return GetNetwork().GetCounter("membership.readiness_despite_stall"); }
 };
 
@@ -64,6 +88,21 @@ INSTANTIATE_TEST_SUITE_P(All, RolloutVariantTest,
                                          RolloutVariant{0.3, 0s, false},
                                          RolloutVariant{1.1, 0s, true},
                                          RolloutVariant{1.1, 5s, false}));
+
+TEST_F(RolloutTest, SimultaneousHandoversTakeTurnsInAFullCache) {
+  StartCluster(1.1, 18, 18);
+  EXPECT_EQ(HandOverNodes(18, 1min), 18);
+  EXPECT_GT(GetNetwork().GetCounter("handover.awaited_turn"), 0);
+  ExpectRecovery();
+}
+
+TEST_F(RolloutTest, HandoversContinueWithOnePausedNodeButNotWithTwo) {
+  StartCluster(0.3, 13, 13);
+  for (size_t index = 11; index < 13; ++index) GetNode(index).process->Pause();
+  EXPECT_EQ(HandOverNodes(4, 1min), 0);
+  GetNode(11).process->Resume();
+  EXPECT_EQ(HandOverNodes(4, 5min), 4);
+}
 
 TEST_F(RolloutTest, ContinuesDespiteAPermanentFaultInAFullCache) {
   StartCluster(1.1, 20, 20);
