@@ -391,6 +391,18 @@ MUTATIONS = [
         "if (true)",
     ),
     Mutation(
+        "directory-filter-misses-new-keys",
+        "src/node/store/group_store.cc",
+        "if (previous == nullptr) totals_.directory_filter.AddKey(key);",
+        "",
+    ),
+    Mutation(
+        "skipped-group-has-no-floor",
+        "src/node/data/key_listing.cc",
+        "std::max(reply_.listing.floor, store_.GetTotals().max_floor)",
+        "reply_.listing.floor",
+    ),
+    Mutation(
         "listing-without-quorum",
         "src/client/listing/page_call.cc",
         "if (!index_->HasQuorum(seat.group, group.answered_voters)) continue;",

@@ -230,6 +230,35 @@ TEST_F(ListingTest, FloorOfAGroupHidesOnlyItsOwnValues) {
   EXPECT_THAT(ListNames({"table/"}), ElementsAre(group_keys[0]));
 }
 
+TEST_F(ListingTest, GroupThatANodeDoesNotSearchStillHasAFloor) {
+  StartCluster(16, /*group_count=*/2);
+  EXPECT_THAT(ListNames({"table/"}), IsEmpty());
+  IsolateNodes(6);
+  WriteKey("table/a");
+  const GroupIndex group = cluster->GetGroup("table/a");
+  Version floor = GetNode(8).GetStore().GetRecord(group, "table/a").version;
+  ++floor.counter;
+  for (size_t index = 0; index < 6; ++index) {
+    ObjectStore& store = GetNode(index).GetStore();
+    store.RaiseVersions(group, {floor, floor, floor});
+    store.GetDirectoryFilter().Reset(2, 0);
+    for (int count = 0; count < 2; ++count) store.GetDirectoryFilter().CompleteGroup();
+  }
+  EXPECT_THAT(ListNames({"table/"}), IsEmpty());
+}
+
+TEST_F(ListingTest, MatchesASortedSetWhileDirectoryFiltersFillAndAreRebuilt) {
+  StartCluster(7, /*group_count=*/4);
+  for (int round = 0; round < 12; ++round) {
+    for (int index = 0; index < 100; ++index)
+      WriteKey(fmt::format("r{}/{}/3/4/5/6:7/8/9/file", round, index));
+    for (int index = 0; index < 100; index += 9)
+      ExpectModelResult({fmt::format("r{}/{}/3/", random() % (round + 2), index)});
+    ExpectModelResult({fmt::format("r{}/", round)});
+  }
+  EXPECT_GT(GetNetwork().GetCounter("listing.filter_build"), 7);
+}
+
 TEST_F(ListingTest, FormerMembersDoNotAnswerForTheirGroups) {
   StartCluster(20, /*group_count=*/8);
   SimulatedClient& stale_client = cluster->AddClient();

@@ -101,6 +101,23 @@ TEST_F(LossListingTest, LossesSurviveReloadsAndTheReplacementOfEveryMember) {
   EXPECT_FALSE(ListDataset().resets.HasReset());
 }
 
+TEST_F(LossListingTest, DirectoryWithOnlyLostKeysIsListed) {
+  StartCluster(7, /*group_count=*/2);
+  for (int index = 0; index < 1000; ++index)
+    WriteKey(fmt::format("table/{}", index), RecordKind::kExpired);
+  WaitForCheckpoints();
+  // The first listing builds the directory filters, which must then get a copied key too.
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(ListKinds(), expected_kinds);
+    GetNetwork().RunFor(1s);
+  }
+  const LossPage page{.keys = {{"copied/a", RecordKind::kLost, 1s}}};
+  for (SimulatedNode& node : cluster->GetNodes())
+    node.GetStore().GetLossTracker().MergeLosses(cluster->GetGroup("copied/a"), page);
+  const ListOptions options{"copied/", ListScope::kEntries};
+  EXPECT_EQ(cluster->RunOperation<EntryListOperation>(*client, options)->entries.size(), 1);
+}
+
 TEST_F(LossListingTest, ResetCountsAsALossAtItsTimeEvenForLaterMembers) {
   StartCluster(7);
   const Duration start_time = client->process.GetWallTime().time_since_epoch();

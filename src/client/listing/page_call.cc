@@ -46,8 +46,9 @@ PageCall::PageCall(OperationBase& owner, Options options, Listing& listing,
 
 void PageCall::PlanBatches() {
   index_ = VoterIndex::GetLatest(state_);
-  // A node that has answered recently has an open connection. At the connection limit, asking it
-  // first keeps this listing from closing that connection before using it.
+  counted_batches_.resize(index_->nodes.size());
+  // A node that has answered recently has an open connection. At the descriptor limit, asking it
+  // first keeps this listing from parking that connection before using it.
   std::minstd_rand generator(environment_.GetRandom());
   std::vector<std::tuple<bool, Duration, uint32_t, uint32_t>> ranks;
   const TimePoint now = environment_.GetTime();
@@ -156,11 +157,13 @@ void PageCall::HandleResponse(Batch& batch, Response<ListGroupsRequest>& respons
 void PageCall::CountVotes(Batch& batch) {
   const ListReply& reply = batch.reply.listing;
   merger_.AddReply(reply, environment_.GetTime() - options_.listing_start_time);
+  counted_batches_[batch.node_index].push_back(&batch);
+  has_unnamed_losses_ |= !batch.reply.resets.empty() || !batch.reply.incomplete_directories.empty();
   for (size_t index = 0; index < reply.keys.size(); ++index) {
     const GroupIndex group = GetGroupIndex(reply.keys[index].key, index_->groups.size());
     if (std::ranges::binary_search(batch.seats, group, {}, &Seat::group) &&
         !GetGroup(group).is_resolved) {
-      GetGroup(group).reports.keys.push_back({&reply, index});
+      GetGroup(group).keys.push_back({&reply, index});
     }
   }
   for (const Seat seat : batch.seats) {
@@ -168,17 +171,29 @@ void PageCall::CountVotes(Batch& batch) {
     if (group.is_resolved) continue;
     group.answered_voters |= seat.GetBit();
     group.expected_voters |= seat.GetBit();
-    group.reports.replies.reserve(kMaxSlotCount);
-    group.reports.replies.push_back(&batch.reply);
     if (!index_->HasQuorum(seat.group, group.answered_voters)) continue;
-    if (merger_.ResolveGroup(*index_->groups[seat.group].configuration, group.reports,
-                             /*has_exact_floors=*/false)) {
+    if (ResolveGroup(seat.group)) {
       MarkResolved(group);
     } else {
       environment_.CountEvent("list.floor_needed");
       QueueQuorumCall(seat.group);
     }
   }
+}
+
+bool PageCall::ResolveGroup(GroupIndex group_index) {
+  const Group& group = GetGroup(group_index);
+  if (group.keys.empty() && !has_unnamed_losses_) return true;
+  const VoterIndex::Group& voters = index_->groups[group_index];
+  GroupReports reports{.keys = group.keys};
+  reports.replies.reserve(kMaxSlotCount);
+  for (VoterMask rest = group.answered_voters; rest != 0; rest &= rest - 1) {
+    for (const Batch* batch : counted_batches_[voters.node_indexes[std::countr_zero(rest)]]) {
+      if (std::ranges::binary_search(batch->seats, group_index, {}, &Seat::group))
+        reports.replies.push_back(&batch->reply);
+    }
+  }
+  return merger_.ResolveGroup(*voters.configuration, reports, /*has_exact_floors=*/false);
 }
 
 void PageCall::HandleEpochMismatch(const Batch& batch) {
@@ -305,7 +320,7 @@ void PageCall::HandleQuorumReplies(GroupIndex group, const std::vector<ListReply
 
 void PageCall::MarkResolved(Group& group) {
   group.is_resolved = true;
-  group.reports = {};
+  group.keys = {};
   --unresolved_count_;
   owner_.RecordProgress();
 }

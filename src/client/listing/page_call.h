@@ -47,7 +47,7 @@ class PageCall {
     VoterMask answered_voters = 0;
     bool has_quorum_call = false;  // Started or queued.
     bool is_resolved = false;
-    GroupReports reports;
+    std::vector<KeyReport> keys;  // Of the voters that have answered.
   };
 
   // One ListGroupsRequest.
@@ -68,6 +68,8 @@ class PageCall {
   void SendBatch(Batch& batch);
   void HandleResponse(Batch& batch, Response<ListGroupsRequest>& response);
   void CountVotes(Batch& batch);
+  // Like PageMerger::ResolveGroup, with the replies of answered_voters.
+  bool ResolveGroup(GroupIndex group);
   void HandleEpochMismatch(const Batch& batch);
   // Stops expecting the vote, and queues requests to other members if the group needs them.
   void ReplaceVoter(Seat seat);
@@ -93,6 +95,8 @@ class PageCall {
 
   std::shared_ptr<const VoterIndex> index_;
   std::deque<Batch> batches_;
+  std::vector<std::vector<const Batch*>> counted_batches_;  // By node index.
+  bool has_unnamed_losses_ = false;                         // In any of those.
   size_t sent_batch_count_ = 0;
   size_t expected_batch_count_ = 0;
   size_t answered_batch_count_ = 0;

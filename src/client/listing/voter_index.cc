@@ -39,18 +39,14 @@ std::shared_ptr<const VoterIndex> VoterIndex::GetLatest(ClientState& state) {
   return state.voter_index = std::move(index);
 }
 
-bool VoterIndex::HasQuorum(GroupIndex group_index, VoterMask voters) const {
-  const Group& group = groups[group_index];
-  if (std::popcount(voters) < group.quorum_size) return false;
-  return !group.is_joint ||
-         stripecache::HasQuorum(*group.configuration, [&](IncarnationId incarnation) {
-           for (VoterMask rest = voters; rest != 0; rest &= rest - 1) {
-             if (nodes[group.node_indexes[std::countr_zero(rest)]].member.incarnation ==
-                 incarnation)
-               return true;
-           }
-           return false;
-         });
+bool VoterIndex::HasJointQuorum(const Group& group, VoterMask voters) const {
+  return stripecache::HasQuorum(*group.configuration, [&](IncarnationId incarnation) {
+    for (VoterMask rest = voters; rest != 0; rest &= rest - 1) {
+      if (nodes[group.node_indexes[std::countr_zero(rest)]].member.incarnation == incarnation)
+        return true;
+    }
+    return false;
+  });
 }
 
 std::vector<VoterMask> VoterIndex::ChooseQuorums(GroupIndex first_group, GroupIndex end_group,

@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <bit>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -43,7 +44,11 @@ class VoterIndex {
   // Returns the index of the present map, which `state` caches. Requires a map.
   static std::shared_ptr<const VoterIndex> GetLatest(ClientState& state);
 
-  bool HasQuorum(GroupIndex group, VoterMask voters) const;
+  bool HasQuorum(GroupIndex group_index, VoterMask voters) const {
+    const Group& group = groups[group_index];
+    return std::popcount(voters) >= group.quorum_size &&
+           (!group.is_joint || HasJointQuorum(group, voters));
+  }
   // Returns a minimal quorum for each group from `first_group` to `end_group` - 1, and 0 for the
   // others. The quorums use few nodes, and prefer those early in `node_order`. They avoid the last
   // `suspected_count` of it where they can.
@@ -53,6 +58,9 @@ class VoterIndex {
 
   std::vector<Node> nodes;
   std::vector<Group> groups;
+
+ private:
+  bool HasJointQuorum(const Group& group, VoterMask voters) const;
 };
 
 }  // namespace stripecache

@@ -51,8 +51,7 @@ void KeyListing::AddGroup(GroupIndex group, const PendingCommits& pending_commit
                                    });
     };
     ScanKeys(visit_lost_keys, budget);
-    if (const GroupFailure failure = store_.GetLosses().GetFailure(group); failure.time > 0s)
-      reply_.resets.push_back({static_cast<uint16_t>(group), failure});
+    AddReset(group);
   }
   for (const auto& [key, version] : pending_commits) {
     if (key <= start_after_ || !IsInScope(key)) continue;
@@ -60,6 +59,16 @@ void KeyListing::AddGroup(GroupIndex group, const PendingCommits& pending_commit
     if (const auto item = items_.find(key); item != items_.end())
       item->second.MarkPendingCommit(version);
   }
+}
+
+void KeyListing::AddGroupWithoutKeys(GroupIndex group) {
+  reply_.listing.floor = std::max(reply_.listing.floor, store_.GetTotals().max_floor);
+  if (HasLosses(request_.scope)) AddReset(group);
+}
+
+void KeyListing::AddReset(GroupIndex group) {
+  if (const GroupFailure failure = store_.GetLosses().GetFailure(group); failure.time > 0s)
+    reply_.resets.push_back({static_cast<uint16_t>(group), failure});
 }
 
 // A set whose writer has died may be committed on members outside the quorum of a prefix delete.

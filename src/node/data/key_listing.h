@@ -26,6 +26,9 @@ class KeyListing {
   // For a prefix delete, a key of `pending_commits` or with uncommitted chunks appears with that
   // version, and as lost unless it has a value. Adds its cost to `budget`.
   void AddGroup(GroupIndex group, const PendingCommits& pending_commits, WorkBudget& budget);
+  // For a group that has neither a record nor a lost key with the prefix. The reply's floor is then
+  // only an upper bound.
+  void AddGroupWithoutKeys(GroupIndex group);
   // The keys of the result are not compacted.
   ListGroupsReply TakeReply(TimePoint now);
 
@@ -51,6 +54,7 @@ class KeyListing {
   bool FollowsValue(std::string_view key) const;
   void AddItem(std::string_view key, const Item& item);
   void EndAt(std::string last_key);
+  void AddReset(GroupIndex group);
   void AddLossMarkers();
 
   ObjectStore& store_;

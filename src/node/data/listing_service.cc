@@ -19,7 +19,7 @@ constexpr size_t kMaxJobCount = 256;
 }  // namespace
 
 ListingService::ListingService(NodeContext& context, LeaseTable& leases)
-    : context_(context), leases_(leases) {
+    : context_(context), leases_(leases), indexer_(context, kSliceShare) {
   context_.dispatcher.RegisterHandler<ListRequest>(
       std::bind_front(&ListingService::HandleList, this));
   context_.dispatcher.RegisterHandler<ListGroupsRequest>(
@@ -53,6 +53,7 @@ void ListingService::HandleListGroups(ListGroupsRequest request,
                                       Responder<ListGroupsRequest> responder) {
   if (const Status status = ValidateRequest(request); !status.IsOk())
     return responder.SendError(status);
+  indexer_.RefreshFilter();
   if (jobs_.empty()) ScheduleSlice();
   jobs_.push_back({KeyListing(context_.store, std::move(request)), std::move(responder)});
   while (jobs_.size() > kMaxJobCount) {
@@ -94,9 +95,19 @@ void ListingService::ContinueJob(WorkBudget& budget) {
   const ListGroupsRequest& request = job.listing.GetRequest();
   ListGroupsReply reply{.vote_states = CheckEpochs(request)};
   if (reply.vote_states.empty()) {
+    // A prefix delete also acts on groups without keys.
+    const std::optional<DirectoryFilter::Query> query =
+        request.invalidates_leases || request.removes_losses
+            ? std::nullopt
+            : context_.store.GetDirectoryFilter().CreateQuery(request.prefix);
     while (job.listed_group_count < request.groups.size()) {
       if (budget.IsExhausted()) return context_.environment.CountEvent("listing.yield");
-      ListGroup(job.listing, request.groups[job.listed_group_count++], budget);
+      const GroupIndex group = request.groups[job.listed_group_count++];
+      if (query && !query->MayHaveKeys(group)) {
+        job.listing.AddGroupWithoutKeys(group);
+      } else {
+        ListGroup(job.listing, group, budget);
+      }
     }
     reply = job.listing.TakeReply(context_.environment.GetTime());
     reply.listing.generation_sum = context_.groups.GetMapStamp().generation_sum;
@@ -111,7 +122,7 @@ std::vector<GroupVoteState> ListingService::CheckEpochs(const ListGroupsRequest&
   uint64_t digest = 0;
   bool can_vote = true;
   for (const GroupIndex group : request.groups) {
-    digest += HashEpoch(group, groups.GetEpoch(group));
+    digest += groups.GetEpochHash(group);
     can_vote &= groups.CanVote(group);
   }
   if (can_vote && digest == request.epoch_digest) return {};

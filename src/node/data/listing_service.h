@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "node/data/directory_indexer.h"
 #include "node/data/key_listing.h"
 #include "node/node_context.h"
 
@@ -34,6 +35,7 @@ class ListingService {
 
   NodeContext& context_;
   LeaseTable& leases_;
+  DirectoryIndexer indexer_;
   std::deque<Job> jobs_;
   Handle slice_timer_;
 };

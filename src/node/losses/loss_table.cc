@@ -33,6 +33,7 @@ void LossTable::ShrinkTowardLimit(uint64_t limit_bytes, Duration now) {
 
 void LossTable::AddKey(GroupIndex group, LostKey key) {
   const uint64_t size_bytes = GetLossEntryBytes(key.key);
+  if (filter_ != nullptr) filter_->AddKey(key.key);
   if (keys_.try_emplace({group, std::move(key.key)}, Loss{key.reason, key.loss_time}).second) {
     key_bytes_ += size_bytes;
   }

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "node/losses/loss_markers.h"
+#include "node/store/directory_filter.h"
 #include "storage/crash_safe_map.h"
 
 namespace stripecache {
@@ -17,9 +18,13 @@ namespace stripecache {
 // journal/dataset-losses.md.
 class LossTable {
  public:
+  // Adds each new key to `filter`, if there is one.
+  explicit LossTable(DirectoryFilter* filter = nullptr) : filter_(filter) {}
+
   // Returns the memory limit for a node that stores `chunk_bytes`.
   static uint64_t GetLimitBytes(uint64_t chunk_bytes);
   uint64_t GetSizeBytes() const { return key_bytes_ + markers_.GetSizeBytes(); }
+  size_t GetKeyCount() const { return keys_.size(); }
   bool empty() const { return GetSizeBytes() == 0 && failures_.empty(); }
   // Does a bounded amount of work, which exceeds what one AddKey makes necessary. Many
   // KeyBoundaries raise the limit.
@@ -65,6 +70,7 @@ class LossTable {
   void ReplaceOldKeyWithMarker(Duration now);
   KeyMap::Iterator EraseKey(KeyMap::Iterator position);
 
+  DirectoryFilter* const filter_;
   KeyMap keys_;
   uint64_t key_bytes_ = 0;
   GroupKey last_sampled_key_;

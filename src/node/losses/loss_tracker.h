@@ -11,8 +11,11 @@ namespace stripecache {
 
 class LossTracker {
  public:
-  LossTracker(Environment& environment, const GroupStoreMap& groups, const StoreTotals& totals)
-      : environment_(environment), groups_(groups), totals_(totals) {}
+  LossTracker(Environment& environment, const GroupStoreMap& groups, StoreTotals& totals)
+      : environment_(environment),
+        groups_(groups),
+        totals_(totals),
+        table_(&totals.directory_filter) {}
 
   const LossTable& GetTable() const { return table_; }
   [[nodiscard]] bool AdoptInventory(ByteReader& reader) { return table_.AdoptInventory(reader); }

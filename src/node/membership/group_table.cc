@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "placement/key_placement.h"
+#include "protocol/listing_messages.h"
 
 namespace stripecache {
 
@@ -114,7 +115,9 @@ void GroupTable::InstallConfiguration(GroupConfiguration configuration, bool has
   }
   map_stamp_.generation_sum += configuration.generation;
   map_stamp_.generation_sum -= ViewConfiguration(index).generation;
-  groups_[index] = {role, std::make_shared<GroupConfiguration>(std::move(configuration))};
+  const uint64_t epoch_hash = HashEpoch(index, configuration.epoch);
+  groups_[index] = {role, std::make_shared<GroupConfiguration>(std::move(configuration)),
+                    epoch_hash};
   if (role != GroupRole::kVoter) EndSuspension(index);
   if (role != GroupRole::kNone) {
     held_groups_.insert(index);

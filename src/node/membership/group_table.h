@@ -104,6 +104,8 @@ class GroupTable {
   void InstallConfiguration(GroupConfiguration configuration, bool has_state = true);
   // These require group < group_count, and also cover groups that the node does not hold.
   const Epoch& GetEpoch(GroupIndex group) const { return groups_[group].configuration->epoch; }
+  // Returns HashEpoch for a voter, without the cache miss of reading the configuration.
+  uint64_t GetEpochHash(GroupIndex group) const { return groups_[group].epoch_hash; }
   GroupConfiguration CopyConfiguration(GroupIndex group) const;
   const GroupConfiguration& ViewConfiguration(GroupIndex group) const {
     return *groups_[group].configuration;
@@ -118,6 +120,7 @@ class GroupTable {
   struct Group {
     GroupRole role = GroupRole::kNone;
     std::shared_ptr<const GroupConfiguration> configuration;
+    uint64_t epoch_hash = 0;
   };
 
   const Member self_;

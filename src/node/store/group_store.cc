@@ -76,6 +76,7 @@ bool GroupStore::MatchesVersionsChecksum() const {
 }
 
 void GroupStore::SetVersions(const GroupVersions& versions, uint8_t discard_count) {
+  totals_.max_floor = std::max(totals_.max_floor, versions.floor);
   const auto assign_fields = [&] {
     versions_ = versions;
     discard_count_ = discard_count;
@@ -459,6 +460,7 @@ void GroupStore::CountChange(std::string_view key, const EntryHeader* previous,
                              const EntryHeader* current) {
   if (previous != nullptr) CountRow(key, *previous, false);
   if (current != nullptr) CountRow(key, *current, true);
+  if (previous == nullptr) totals_.directory_filter.AddKey(key);
   summary_.modification_count = ++totals_.modification_count;
   ranges_.RecordChange(key, previous, current, current != nullptr && IsMisplaced(key, *current));
 }

@@ -59,6 +59,7 @@ bool GroupStore::AdoptInventory(ByteReader& reader, size_t& invalid_count) {
   const bool is_valid = reader.ReadFields(versions_, discard_count_, removed_discard_count_,
                                           summary_.objects.evicted_object_count);
   versions_checksum_ = StateChecksum(ComputeChecksum(versions_, discard_count_));
+  totals_.max_floor = std::max(totals_.max_floor, versions_.floor);
   if (!is_valid) return false;
   for (std::optional<Extent> extent(std::in_place); extent;) {
     std::vector<Extent> extents;

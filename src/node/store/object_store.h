@@ -132,6 +132,7 @@ class ObjectStore {
       std::function<void(GroupIndex, std::string_view key, const Stripe&, bool is_added)>;
   void SetValueListener(ValueListener listener) { on_value_change_ = std::move(listener); }
   const StoreTotals& GetTotals() const { return totals_; }
+  DirectoryFilter& GetDirectoryFilter() { return totals_.directory_filter; }
   GroupStoreMap& GetGroups() { return groups_; }
   const GroupStoreMap& GetGroups() const { return groups_; }
   bool IsExpired(const EntryHeader& header) const;

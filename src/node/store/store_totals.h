@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 
+#include "node/store/directory_filter.h"
 #include "protocol/record.h"
 #include "storage/memory_pool.h"
 
@@ -54,6 +55,9 @@ struct StoreTotals {
   uint64_t pending_chunk_bytes = 0;  // Of chunks that await a commit or a SavedNotice.
   uint64_t superseded_chunk_bytes = 0;
   uint64_t modification_count = 0;
+
+  Version max_floor;                 // That any group has had.
+  DirectoryFilter directory_filter;  // Of the rows and the lost keys.
 };
 
 }  // namespace stripecache
