@@ -1,6 +1,6 @@
 """Times one get and one set through every interface, and the same Redis clients against Valkey.
 
-Run it after `make build-all`, with NumPy, pandas, PyArrow and redis-py installed:
+Run it after `make build-all`, with NumPy, pandas, PyArrow, fsspec and redis-py installed:
 
     PYTHONPATH=build/python python3 benchmarks/compare_interfaces.py --server valkey-server
 
@@ -10,7 +10,9 @@ interfaces that alternate call by call, so that a change in load affects both.
 """
 
 import argparse
+import asyncio
 import contextlib
+import http.client
 import os
 import socket
 import statistics
@@ -25,6 +27,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import fsspec
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -34,7 +37,7 @@ from runner import EXECUTABLE, format_median_and_worst, format_table, start_clus
 import stripecache
 
 # The size in bytes, and the number of calls in one round.
-SIZES = {"1 KiB": (2**10, 300), "1 MiB": (2**20, 100), "64 MiB": (2**26, 7)}
+SIZES = {"3 kB": (3_136, 300), "1.3 MB": (1_300_032, 100), "47 MB": (47_000_000, 7)}
 MAX_CLI_CALL_COUNT = 20
 ALTERNATION_COUNT = 15
 
@@ -48,6 +51,7 @@ Timer = Callable[[int], float]
 class Servers:
     directory: Path
     address: str
+    s3_address: str
     redis_ports: dict[str, int]
 
 
@@ -63,9 +67,16 @@ def start_servers(redis_server: str) -> Iterator[Servers]:
         stack.enter_context(server)
         stack.callback(server.terminate)
 
-        cluster = stack.enter_context(start_cluster("--nodes=16", "--memory=1GB", "--gateway"))
+        cluster = stack.enter_context(
+            start_cluster("--nodes=16", "--memory=1GB", "--gateway", "--s3")
+        )
         gateway_port = int(cluster.read_description()["gateway_address"].split(":")[1])
-        yield Servers(directory, cluster.address, {"gateway": gateway_port, "Valkey": port})
+        yield Servers(
+            directory,
+            cluster.address,
+            cluster.read_description()["s3_address"],
+            {"gateway": gateway_port, "Valkey": port},
+        )
 
 
 def time_calls(
@@ -107,6 +118,43 @@ def time_python_client(cache: stripecache.Client, value: bytes, count: int) -> I
     yield time_object("NumPy array", array, lambda actual: np.array_equal(actual, array))
     yield time_object("Arrow table", table, table.equals)
     yield time_object("pandas frame", frame, frame.equals)
+
+
+async def time_async_client(address: str, value: bytes, count: int) -> Timing:
+    times: list[list[float]] = [[], []]
+    async with stripecache.AsyncClient(address) as cache:
+        calls = (partial(cache.set, "key", value), None), (partial(cache.get, "key"), value)
+        for durations, (call, expected) in zip(times, calls, strict=True):
+            for _ in range(count):
+                start_time = time.perf_counter()
+                result = await call()
+                durations.append(1000 * (time.perf_counter() - start_time))
+                assert result == expected
+                del result
+    return "asyncio, bytes", statistics.median(times[0]), statistics.median(times[1])
+
+
+def time_filesystem(address: str, value: bytes, count: int) -> Timing:
+    filesystem = fsspec.filesystem("stripecache", address=address)
+
+    def access_file(mode: str) -> object:
+        with filesystem.open("directory/key", mode) as file:
+            return file.write(value) if mode == "wb" else file.read()
+
+    set_time = time_calls(lambda: access_file("wb"), count)
+    return "fsspec, open file", set_time, time_calls(lambda: access_file("rb"), count, value.__eq__)
+
+
+def time_s3_gateway(address: str, value: bytes, count: int) -> Timing:
+    with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+
+        def send_request(method: str, body: bytes | None = None) -> bytes:
+            connection.request(method, "/bucket/key", body)
+            return connection.getresponse().read()
+
+        set_time = time_calls(lambda: send_request("PUT", value), count, b"".__eq__)
+        get_time = time_calls(lambda: send_request("GET"), count, value.__eq__)
+    return "http.client, S3 gateway", set_time, get_time
 
 
 def time_command_line(servers: Servers, value: bytes, count: int) -> Iterator[Timing]:
@@ -176,6 +224,9 @@ def time_interfaces(servers: Servers, size: int, count: int) -> Iterator[Timing]
     yield time_cpp_client(servers, value, count)
     with stripecache.Client(servers.address) as cache:
         yield from time_python_client(cache, value, count)
+    yield asyncio.run(time_async_client(servers.address, value, count))
+    yield time_filesystem(servers.address, value, count)
+    yield time_s3_gateway(servers.s3_address, value, count)
     yield from time_command_line(servers, value, min(count, MAX_CLI_CALL_COUNT))
     for server_name, port in servers.redis_ports.items():
         for client_name, connect_client in REDIS_CLIENTS.items():

@@ -20,6 +20,7 @@ The options that were not chosen were compared by argument, and not built.
 
 - Freeing deletes the manifest before the files, and the writer checks its manifest after its listing. So a listing that passes has missed no file, whatever the lease did.
 - A writer can still be paused between that check and its publication. The snapshot is then published without files, and raises.
+- A first version judged the losses from a listing of `files-ID` without a slash. That also reports the marker of `NAME.snapshots/`, so one evicted manifest would have failed every later publication.
 - A sealed manifest never changes, so each process caches it. A listing within a snapshot then asks no node.
 - A read compares the file's version with the manifest, because a late task of a distributed writer can overwrite a file after the publication.
 - A name cannot contain `=`. DuckDB and Polars would add the column `day` with the value `1.snapshots`.

@@ -174,6 +174,16 @@ void DefineListingClass(py::module_& module) {
       });
 }
 
+// Returns None unless the manifest of a snapshot has `key`.
+py::object FindPublishedFile(PythonStore& store, const KeyText& key) {
+  const std::optional<SnapshotKeys> keys = FindSnapshot(key);
+  const ManifestPointer manifest = keys ? GetValueOrRaise(FetchManifest(store, *keys)) : nullptr;
+  const SnapshotFile* file =
+      manifest ? manifest->FindFile(key.substr(keys->GetRoot().size())) : nullptr;
+  if (file == nullptr) return py::none();
+  return ConvertFile({key, "", file->size_bytes, file->version, file->creation_time});
+}
+
 void DefineStoreClass(py::module_& module) {
   using Self = PythonStore&;
   py::class_<PythonStore>(module, "DatasetStore")
@@ -213,6 +223,7 @@ void DefineStoreClass(py::module_& module) {
            })
       .def("check_snapshot_write",
            [](Self self, const KeyText& key) { RaiseIfError(CheckSnapshotWrite(self, key)); })
+      .def("find_published_file", FindPublishedFile)
       .def("start_snapshot",
            [](Self self, const KeyText& name, const SetOptions& options, bool keeps_previous) {
              return GetValueOrRaise(

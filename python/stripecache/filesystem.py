@@ -163,7 +163,8 @@ class StripecacheFileSystem(TreeOperations):
     def _get_duckdb_adapter(self) -> DuckDbAdapter:
         """Creates it on demand, because it forms a reference cycle with this object."""
         attributes: dict[str, DuckDbAdapter] = self.__dict__
-        return attributes.setdefault("_duckdb_adapter", DuckDbAdapter(self))
+        adapter = attributes.get("_duckdb_adapter")
+        return adapter or attributes.setdefault("_duckdb_adapter", DuckDbAdapter(self))
 
     @redirect_instance_calls("_resolve_path")
     @classmethod

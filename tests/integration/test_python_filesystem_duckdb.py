@@ -338,13 +338,13 @@ def test_query_that_starts_on_a_worker_thread_is_not_bound_by_an_earlier_one(
 
     def open_new_version():
         try:
-            results.put(guard.check_version("a.csv", "2"))
+            results.put(guard.check_version({"name": "a.csv", "version": "2"}))
         except VersionChangedError as error:
             results.put(error)
 
     start_query = partial(guard.start_query, ["a.csv"])
     worker_calls = map(operator.call, [start_query, open_new_version])
-    first_query = start_query, partial(guard.check_version, "a.csv", "1")
+    first_query = start_query, partial(guard.check_version, {"name": "a.csv", "version": "1"})
     second_query = partial(_thread.start_new_thread, list, (worker_calls,)), results.get
     for calls in first_query, second_query:
         _, error = list(map(operator.call, calls))

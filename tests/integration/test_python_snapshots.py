@@ -31,7 +31,8 @@ TIMEOUT = 120
 DAY_COUNT, ROW_COUNT = 4, 2000
 # Starts a snapshot, writes one of its files, and publishes it at the end of its input.
 PARTIAL_WRITER = """
-import sys, stripecache
+import faulthandler, sys, stripecache
+faulthandler.enable()
 cache = stripecache.Client(sys.argv[1], timeout=120)
 with cache.write_snapshot(sys.argv[2]) as url:
     cache.set(f"{url.path}/day=0/0.parquet", b"partial")
@@ -282,7 +283,7 @@ def test_files_of_a_stopped_writer_are_freed_and_it_cannot_publish(
     wait_until(is_freed, "a later writer frees the files")
     writer.send_signal(signal.SIGCONT)
     cache.set(f"{root}/day=1/0.parquet", b"written after the others were freed")
-    assert "DataLostError" in writer.communicate()[1]
+    assert "DataLostError" in writer.communicate()[1], (writer.returncode, root)
     assert cache.open_snapshot(name).cat("a") == b"complete"
 
 
@@ -333,7 +334,10 @@ class FaultSchedule:
         self.number = 0
 
     def write_frame(self, number, url):
-        self.random.choice(list(self.libraries.writers.values()))(make_frame(number), url)
+        frame = make_frame(number)
+        # Eviction spares small values for a long time.
+        frame["padding"] = [self.random.randbytes(500).hex() for _ in range(ROW_COUNT)]
+        self.random.choice(list(self.libraries.writers.values()))(frame, url)
 
     def publish_frame(self):
         self.number += 1
@@ -378,9 +382,7 @@ class FaultSchedule:
         for index in range(10_000):
             if not all(map(self.cache.stat, keys)):
                 break
-            self.cache.set(
-                f"team/other/{index}", value[: self.random.randrange(2_000_000)], **options
-            )
+            self.cache.set(f"team/other/{index}", value, **options)
         self.cache.delete_prefix("team/other/")
         return {None}
 

@@ -90,6 +90,9 @@ class DirectoryTree(AbstractFileSystem):
         raise make_not_found_error(key)
 
     def _get_file(self, key: str) -> Details:
+        """Needs no request for a file of a snapshot, because each read checks the version."""
+        if file := get_store(self.client).find_published_file(key):
+            return describe_listed_file(file)
         return describe_object(key, self._read_or_raise(key, lambda: self.client.stat(key)))
 
     def _probe_file(self, key: str, probe: Callable[[], T | None]) -> T | None:
@@ -246,7 +249,8 @@ class DirectoryTree(AbstractFileSystem):
         return self.isfile(path) or self._has_children(self._strip_protocol(path))
 
     def isfile(self, path: str) -> bool:
-        return self._find_file(self._strip_protocol(path)) is not None
+        key = self._strip_protocol(path)
+        return bool(get_store(self.client).find_published_file(key) or self._find_file(key))
 
     def isdir(self, path: str) -> bool:
         key = self._strip_protocol(path)

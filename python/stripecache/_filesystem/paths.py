@@ -66,6 +66,8 @@ def check_replaced_directory(key: str) -> None:
 
 def normalize_key(key: str, is_stored: Callable[[str], bool]) -> str:
     """Removes the empty and "." components, unless keys with this spelling are stored."""
+    if "//" not in (path := f"/{key}/") and "/./" not in path:
+        return key
     components = key.split("/")
     normalized_key = "/".join(x for x in components if x not in ("", "."))
     if normalized_key in (key, ""):

@@ -77,6 +77,7 @@ class FakeStore final : public DatasetStore {
     if (incomplete_directory && incomplete_directory->starts_with(options.prefix))
       listing.incomplete_directory = incomplete_directory;
     ++listing_count;
+    last_prefix = options.prefix;
     if (on_listing) on_listing(listing);
     return listing;
   }
@@ -131,6 +132,7 @@ class FakeStore final : public DatasetStore {
   Duration loss_time{0};
   std::optional<std::string> incomplete_directory;
   KeySet leased_keys;
+  std::string last_prefix;
   int listing_count = 0;
   std::function<void(Listing&)> on_listing;
 
@@ -245,6 +247,16 @@ TEST_F(DatasetsTest, PagesOfASnapshotComeFromItsManifest) {
   EXPECT_EQ(ReadFile(root + "a/1"), kDataLostCode);
   EXPECT_EQ(ReadFile(root + "a/2"), StatusCode::kMiss);
   EXPECT_EQ(OpenSnapshot(store, "b/t").GetCode(), kDataLostCode);
+}
+
+TEST_F(DatasetsTest, UnnamedLossOfAnOldManifestPreventsNoPublication) {
+  Result<SnapshotWriter> writer = SnapshotWriter::Start(store, "b/t");
+  WriteFiles({writer->GetRoot() + "/0"});
+  // As a node does, reports the directory of the prefix.
+  store.on_listing = [&](Listing& listing) {
+    if (store.last_prefix == writer->GetRoot()) listing.incomplete_directory = "b/t.snapshots/";
+  };
+  EXPECT_TRUE(writer->Publish(store).IsOk());
 }
 
 TEST_F(DatasetsTest, SnapshotIsNotPublishedAfterAnUnnamedLossOrALateFreeing) {

@@ -113,8 +113,14 @@ Result<SnapshotWriter> SnapshotWriter::Start(DatasetStore& store, std::string_vi
 Result<SnapshotManifest> SnapshotWriter::BuildManifest(DatasetStore& store) const {
   const std::string root = GetRoot();
   ASSIGN_OR_RETURN(const FileListing listing, FetchDatasetListing(store, root));
-  if (listing.incomplete_directory || listing.MayHaveLossAfter(start_, /*includes_nested=*/true))
-    return MakeSnapshotError(keys_, "the cluster lost files without their names during the write");
+  const bool is_single_file = listing.files.size() == 1 && listing.files.front().key == root;
+  if (!is_single_file && (listing.incomplete_directory || listing.HasLossTime())) {
+    // The first listing also has the losses beside the directory, such as an old manifest.
+    ASSIGN_OR_RETURN(const FileListing directory, FetchListing(store, {root + '/'}));
+    if (directory.incomplete_directory ||
+        directory.MayHaveLossAfter(start_, /*includes_nested=*/true))
+      return MakeSnapshotError(keys_, "the cluster may have lost files during the write");
+  }
   SnapshotManifest manifest;
   for (const ListedFile& file : listing.files) {
     const std::string_view suffix = std::string_view(file.key).substr(root.size());

@@ -86,7 +86,7 @@ def is_thread_waiting(frame: FrameType) -> bool:
 class VersionBinding:
     call_site: CallSite | None
     """Of the query, until its thread has been seen elsewhere."""
-    version: str = ""
+    file: Details | None = None
 
 
 class QueryVersionGuard:
@@ -119,13 +119,19 @@ class QueryVersionGuard:
                 binding.call_site = None
         return [*(x for _, x in earlier_bindings if x.call_site), *list(bindings.values())[-1:]]
 
-    def check_version(self, key: str, version: str) -> None:
+    def find_bound_file(self, key: str) -> Details | None:
+        """Returns the file that each query which can be the caller has opened, if there is one."""
         with self._lock:
-            for binding in self._select_bindings(key):
-                binding.version = binding.version or version
-                if binding.version != version:
+            files = [binding.file for binding in self._select_bindings(key)]
+        return files[0] if files and files.count(files[0]) == len(files) else None
+
+    def check_version(self, file: Details) -> None:
+        with self._lock:
+            for binding in self._select_bindings(file["name"]):
+                binding.file = binding.file or file
+                if (version := binding.file["version"]) != file["version"]:
                     raise VersionChangedError(
-                        f"version {binding.version!r} of {key!r} was replaced while DuckDB was "
+                        f"version {version!r} of {file['name']!r} was replaced while DuckDB was "
                         "reading it: run the query again"
                     )
 
@@ -163,8 +169,11 @@ class DuckDbAdapter:
         return str(self._filesystem._strip_protocol(url))
 
     def _get_file(self, url: str) -> Details:
-        file = self._filesystem._get_file(self._get_key(url))
-        self._guard.check_version(file["name"], file["version"])
+        """DuckDB asks about six times for each `open`, which has just checked the version."""
+        key = self._get_key(url)
+        if not (file := self._guard.find_bound_file(key)):
+            file = self._filesystem._get_file(key)
+            self._guard.check_version(file)
         return file
 
     def glob(self, url: str, **options: Any) -> list[str]:
@@ -224,7 +233,7 @@ class DuckDbAdapter:
         filesystem, key = self._filesystem, self._get_key(url)
         if mode != "wb":
             file = filesystem.open(key, mode)
-            self._guard.check_version(key, file.details["version"])
+            self._guard.check_version(file.details)
             return file
         options = {name: options[name] for name in options.keys() & WRITE_OPTIONS}
         store_value = filesystem._prepare_write(key, False, options)
