@@ -31,8 +31,7 @@ TIMEOUT = 120
 DAY_COUNT, ROW_COUNT = 4, 2000
 # Starts a snapshot, writes one of its files, and publishes it at the end of its input.
 PARTIAL_WRITER = """
-import faulthandler, sys, stripecache
-faulthandler.enable()
+import sys, stripecache
 cache = stripecache.Client(sys.argv[1], timeout=120)
 with cache.write_snapshot(sys.argv[2]) as url:
     cache.set(f"{url.path}/day=0/0.parquet", b"partial")
@@ -160,7 +159,9 @@ def list_roots(cache, name):
 def start_partial_writer(exit_stack, cluster, name):
     command = [sys.executable, "-c", PARTIAL_WRITER, cluster.address, name]
     pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-    process = exit_stack.enter_context(subprocess.Popen(command, text=True, **pipes))
+    # A stopped process would get SIGHUP if this session's process group became orphaned.
+    process = subprocess.Popen(command, text=True, start_new_session=True, **pipes)
+    exit_stack.enter_context(process)
     exit_stack.callback(process.kill)
     root = process.stdout.readline().strip()
     assert root, process.stderr.read()
@@ -283,7 +284,7 @@ def test_files_of_a_stopped_writer_are_freed_and_it_cannot_publish(
     wait_until(is_freed, "a later writer frees the files")
     writer.send_signal(signal.SIGCONT)
     cache.set(f"{root}/day=1/0.parquet", b"written after the others were freed")
-    assert "DataLostError" in writer.communicate()[1], (writer.returncode, root)
+    assert "DataLostError" in writer.communicate()[1], writer.returncode
     assert cache.open_snapshot(name).cat("a") == b"complete"
 
 
