@@ -123,7 +123,10 @@ def time_python_client(cache: stripecache.Client, value: bytes, count: int) -> I
 async def time_async_client(address: str, value: bytes, count: int) -> Timing:
     times: list[list[float]] = [[], []]
     async with stripecache.AsyncClient(address) as cache:
-        calls = (partial(cache.set, "key", value), None), (partial(cache.get, "key"), value)
+        calls: list[tuple[Callable[[], Any], bytes | None]] = [
+            (partial(cache.set, "key", value), None),
+            (partial(cache.get, "key"), value),
+        ]
         for durations, (call, expected) in zip(times, calls, strict=True):
             for _ in range(count):
                 start_time = time.perf_counter()
