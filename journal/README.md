@@ -49,6 +49,8 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Keeping memory across a reload or a crash](reload.md)
 - [Keeping memory through failed successors](failed-successors.md)
 - [Staged reloads](staged-reload.md)
+- [Remembering why a key misses](miss-reasons.md)
+- [`usage`, `top` and traces](diagnosis-commands.md)
 - [The metrics endpoint](metrics-endpoint.md)
 - [The local cluster and the command line](local-cluster.md)
 - [What `/ready` means](readiness.md)
@@ -68,6 +70,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Stalls, slow senders and long paths](stalls-and-long-paths.md)
 - [The messages of a get](get-messages.md)
 - [One copy of each value for a host](host-cache.md), and [its measurements](host-cache-measurements.md)
+- [Deadlines and overload](deadlines.md)
 - [Set pipeline](set-pipeline.md)
 - [A set in two round trips](two-round-trips.md)
 - [The cost of a set](cost-of-a-set.md)

@@ -17,6 +17,7 @@
 #include "stripecache/call_trace.h"
 #include "stripecache/compression.h"
 #include "stripecache/listing.h"
+#include "stripecache/statistics.h"
 #include "stripecache/status.h"
 #include "stripecache/tls_options.h"
 #include "stripecache/value_range.h"
@@ -100,11 +101,19 @@ struct ChunkLocation {
 // Where an object is stored now.
 struct Inspection {
   std::optional<ObjectInfo> info;
-  // Without `info`: "evicted", "expired", "deleted", "lost" or "no_record".
+  // Without `info`: "evicted", "expired", "deleted", "lost", or "no_record" if no member knows.
   std::string miss_reason;
   uint32_t group = 0;
   std::vector<std::string> member_node_ids;
   std::vector<ChunkLocation> chunks;
+  // What the memory of an evicted value was needed for, such as "writes". Empty if unknown.
+  std::string eviction_cause;
+  // Empty if unknown.
+  std::optional<std::chrono::nanoseconds> time_since_removal;
+  // With "no_record": the key has lost no value for this long. Earlier events are unknown.
+  std::optional<std::chrono::nanoseconds> history_duration;
+  // Whether `miss_reason` is from the key's record, not only from the members' history.
+  bool has_tombstone = false;
 };
 
 // Returns a buffer of at least info.size_bytes. Runs on the calling thread. Runs again if a newer
@@ -216,6 +225,8 @@ class Client {
                      Callback<Result<KeyPage>> on_done) const;
   Call DeletePrefixAsync(std::string_view prefix, Callback<Result<uint64_t>> on_done) const;
 
+  // Covers the calls of this Client and its copies, since Create or the latest fork.
+  ClientStatistics GetStatistics() const;
   // Returns event counts since Create, such as "get.hedge" and "net.received_bytes". They include
   // the calls of all Clients that share the connections.
   std::map<std::string, uint64_t> GetCounters() const;

@@ -110,3 +110,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Gateways hedge more than once for each get, so some nodes or links are slow."
+
+      - alert: StripecacheNamespaceMissesEvictedObjects
+        expr: >-
+          sum by (prefix) (rate(stripecache_namespace_evicted_misses_total[10m]))
+          / sum by (prefix) (rate(stripecache_namespace_hits_total[10m])
+          + rate(stripecache_namespace_misses_total[10m])) > 0.1
+          and sum by (prefix) (rate(stripecache_namespace_evicted_misses_total[10m])) > 0.05
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the gets of '{{ $labels.prefix }}' miss an evicted object."
+
+      - alert: StripecacheNamespaceAboveQuota
+        expr: >-
+          sum by (prefix) (stripecache_namespace_used_bytes)
+          / (max by (prefix) (stripecache_namespace_quota_bytes) > 0) > 1.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "'{{ $labels.prefix }}' uses {{ $value | humanizePercentage }} of its quota."
+
+      - alert: StripecacheReservesExceedCapacity
+        expr: min(stripecache_namespace_reserve_factor) < 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of each reserve is protected."

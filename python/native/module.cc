@@ -16,6 +16,7 @@
 #include "client/write/write_call.h"
 #include "completion_queue.h"
 #include "datasets.h"
+#include "diagnosis.h"
 #include "errors.h"
 #include "file_functions.h"
 #include "hashing.h"
@@ -102,14 +103,15 @@ class ValueReader {
 
 Client CreateClient(const std::string& address, int64_t timeout_ns, const std::string& token_file,
                     const std::string& tls_mode, const std::string& tls_ca_file,
-                    const std::string& tls_server_name) {
+                    const std::string& tls_server_name, std::optional<int64_t> deadline_ns) {
   const TlsOptions tls{GetValueOrRaise(ParseTlsMode(tls_mode)), tls_ca_file, tls_server_name};
   return GetValueOrRaise(RunWithoutGil([&] {
     return Client::Create({.address = address,
                            .token_file = token_file,
                            .timeout = Duration(timeout_ns),
                            .is_interrupted = RunSignalHandlers,
-                           .tls = tls});
+                           .tls = tls,
+                           .deadline = std::optional<Duration>(deadline_ns)});
   }));
 }
 
@@ -361,6 +363,23 @@ CallStarter PrepareRelease(PythonCall& call, const PythonLease& self) {
   };
 }
 
+// The context variable _native.call_start_time_ns. A Python method that makes several calls sets it
+// to time.monotonic_ns(), so that they share one deadline.
+PyObject* GetStartTimeVariable() {
+  static PyObject* const kVariable = PyContextVar_New("call_start_time_ns", nullptr);
+  return kVariable;
+}
+
+CallStarter ApplyStartTime(CallStarter start) {
+  PyObject* value = nullptr;
+  if (PyContextVar_Get(GetStartTimeVariable(), nullptr, &value) != 0) throw py::error_already_set();
+  if (value == nullptr) return start;
+  const TimePoint start_time{Duration(py::reinterpret_steal<py::object>(value).cast<int64_t>())};
+  return [start_time, start = std::move(start)] {
+    return CallRunner::ContinueCall(start_time, start);
+  };
+}
+
 // Defines the blocking method `name`, and the asynchronous method start_`name`.
 template <typename Self, typename... Arguments>
 void DefineCall(py::class_<Self>& type, const std::string& name,
@@ -369,7 +388,7 @@ void DefineCall(py::class_<Self>& type, const std::string& name,
   type.def(name.c_str(), [prepare, choice](const Self& self, const Arguments&... arguments) {
     const auto loop = GetValueOrRaise(self.GetCallRunner().ChooseLoopForWaiting(choice));
     PythonCall call(loop->runtime);
-    const CallStarter start = prepare(call, self, arguments...);
+    const CallStarter start = ApplyStartTime(prepare(call, self, arguments...));
     RunWithoutGil([&] {
       call.GetWaiter().RunCall([&] { return CallRunner::StartOnLoop(*loop, start); },
                                RunSignalHandlers);
@@ -381,7 +400,7 @@ void DefineCall(py::class_<Self>& type, const std::string& name,
            [prepare](const Self& self, const std::shared_ptr<CompletionQueue>& queue,
                      const py::function& on_done, const Arguments&... arguments) {
              const auto start = [&](PythonCall& call) {
-               return prepare(call, self, arguments...)();
+               return ApplyStartTime(prepare(call, self, arguments...))();
              };
              return CallHandle{queue, queue->StartCall(start, on_done)};
            });
@@ -394,6 +413,7 @@ PYBIND11_MODULE(_native, module) {
   DefineFileFunctions(module);
   DefineHashingFunctions(module);
   DefineValuePartsClass(module);
+  module.attr("call_start_time_ns") = py::handle(GetStartTimeVariable());
   module.def("is_library_on_stack", IsLibraryOnStack);
   py::class_<SetOptions>(module, "SetOptions").def(py::init(&MakeSetOptions));
   py::class_<CallHandle>(module, "Call").def("cancel", &CallHandle::Cancel);
@@ -411,6 +431,7 @@ PYBIND11_MODULE(_native, module) {
 
   py::class_<Client> client(module, "Client");
   client.def(py::init(&CreateClient)).def("get_counters", &Client::GetCounters);
+  client.def("get_statistics", GetStatistics);
   DefineDatasetClasses(module, client);
   DefineCall(client, "set", PrepareSet, LoopChoice::kAnyLoop);
   DefineCall(client, "create", PrepareCreate);
@@ -423,6 +444,7 @@ PYBIND11_MODULE(_native, module) {
   DefineCall(client, "get_range", PrepareGetRange, LoopChoice::kAnyLoop);
   DefineCall(client, "get_ranges", PrepareGetRanges, LoopChoice::kAnyLoop);
   DefineCall(client, "stat", PrepareStat);
+  DefineCall(client, "explain_miss", PrepareExplainMiss);
   DefineCall(client, "describe_token", PrepareDescribeToken);
   DefineCall(client, "delete", PrepareDelete);
   DefineCall(client, "delete_version", PrepareRemoveVersion<RecordKind::kDeleted>);

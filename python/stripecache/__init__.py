@@ -2,6 +2,7 @@
 
 from stripecache._async_client import AsyncClient
 from stripecache._client import Client
+from stripecache._diagnosis import LatencySummary, MissExplanation, Statistics
 from stripecache._errors import (
     AuthenticationError,
     DataLostError,
@@ -25,11 +26,14 @@ __all__ = [
     "DataLostError",
     "DecodeError",
     "Error",
+    "LatencySummary",
     "ListPage",
     "ListedObject",
+    "MissExplanation",
     "ObjectInfo",
     "OutcomeUnknownError",
     "RefusedError",
+    "Statistics",
     "UnavailableError",
     "VersionChangedError",
     "WaitTimeoutError",

@@ -40,6 +40,7 @@ from stripecache._calls.write_history import get_write_history
 from stripecache._codecs.query_results import can_read_from_duckdb, start_fetch
 from stripecache._concurrency.computation_threads import run_on_thread
 from stripecache._concurrency.event_loop import await_native_call, get_loop_resources
+from stripecache._diagnosis import LatencySummary, MissExplanation, Statistics
 from stripecache._list_page import ListPage
 from stripecache._memoize.decorator import MemoizingClient
 from stripecache._object_info import ObjectInfo
@@ -167,6 +168,16 @@ class AsyncClient(MemoizingClient):
         return ObjectInfo(
             size, version, creation_time, expiry_time, ttl, content_type, cost, stored_size
         )
+
+    async def explain_miss(self, key: Key) -> MissExplanation | None:
+        """Returns why the key has no value, or None if it has one."""
+        fields = await self._call("explain_miss", encode_key(key))
+        return None if fields is None else MissExplanation(*fields)
+
+    async def get_statistics(self) -> Statistics:
+        """Returns the outcomes of this client's calls in this process. Asks no node."""
+        counts, get_latency, set_latency = self._get_native().get_statistics()
+        return Statistics(*counts, LatencySummary(*get_latency), LatencySummary(*set_latency))
 
     async def delete(self, key: Key) -> None:
         """Deletes the value. Succeeds whether or not the key has one."""

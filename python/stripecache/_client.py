@@ -35,6 +35,8 @@ class Client(MemoizingClient):
     Args:
         address: Comma-separated host:port seeds. Default: $STRIPECACHE_ADDRESS.
         timeout: Limit on time without progress, not on the duration of a call.
+        deadline: Limit on the duration of a call. A read then raises UnavailableError, and a write
+            RefusedError or OutcomeUnknownError. It excludes the computation of get_or_compute.
         token_file: File that contains the token. Default: $STRIPECACHE_TOKEN_FILE, or no token.
         tls: "preferred", "required" or "off". Default: $STRIPECACHE_TLS, or "preferred".
         tls_ca_file: Verifies the servers' certificates. Default: $STRIPECACHE_TLS_CA_FILE.
@@ -59,6 +61,8 @@ class Client(MemoizingClient):
     get_many = make_blocking(AsyncClient.get_many)
     set_many = make_blocking(AsyncClient.set_many)
     stat = make_blocking(AsyncClient.stat)
+    explain_miss = make_blocking(AsyncClient.explain_miss)
+    get_statistics = make_blocking(AsyncClient.get_statistics)
     delete = make_blocking(AsyncClient.delete)
     delete_prefix = make_blocking(AsyncClient.delete_prefix)
     set_object = make_blocking(AsyncClient.set_object)

@@ -1,8 +1,13 @@
 from collections.abc import Callable, Sequence
+from contextvars import ContextVar
 from typing import NoReturn, TypeAlias, TypeVar, overload
 
 _T = TypeVar("_T")
 _Callback: TypeAlias = Callable[[_T | BaseException], object]
+call_start_time_ns: ContextVar[int]
+
+_Latency: TypeAlias = tuple[float, float, float, float]
+_Miss: TypeAlias = tuple[str, str | None, float | None, float | None]
 _TypedValue: TypeAlias = tuple[str, bytes | memoryview]
 _Info: TypeAlias = tuple[int, str, float, float | None, str, float | None, int]
 _FileStatus: TypeAlias = tuple[int, int, int, int, int, int]
@@ -83,9 +88,19 @@ class Client:
         tls: str,
         tls_ca_file: bytes,
         tls_server_name: str,
+        deadline_ns: int | None,
         /,
     ) -> None: ...
     def get_counters(self) -> dict[str, int]: ...
+    def get_statistics(
+        self,
+    ) -> tuple[
+        tuple[int, int, int, dict[str, int], int, int, int, int, int], _Latency, _Latency
+    ]: ...
+    def explain_miss(self, key: bytes, /) -> _Miss | None: ...
+    def start_explain_miss(
+        self, queue: CompletionQueue, on_done: _Callback[_Miss | None], key: bytes, /
+    ) -> Call: ...
     def set(self, key: bytes, value: object, options: SetOptions, /) -> None: ...
     def create(self, key: bytes, value: object, options: SetOptions, /) -> bool: ...
     def start_set(

@@ -109,6 +109,7 @@ class StripecacheFileSystem(TreeOperations):
         address: str | None = None,
         timeout: Seconds | None = None,
         *,
+        deadline: Seconds | None = None,
         token_file: str | os.PathLike[str] | None = None,
         tls: str | None = None,
         tls_ca_file: str | os.PathLike[str] | None = None,
@@ -135,7 +136,7 @@ class StripecacheFileSystem(TreeOperations):
             token_file = os.environ.get("STRIPECACHE_TOKEN_FILE", "")
         tls_options = resolve_tls_options(tls, tls_ca_file, tls_server_name)
         client = get_shared_client(
-            address, timeout, token_file=os.fspath(token_file), **tls_options
+            address, timeout, deadline=deadline, token_file=os.fspath(token_file), **tls_options
         )
         super().__init__(client, ttl, recompute_cost)
         self._footer_guard = FooterGuard()
@@ -192,6 +193,7 @@ class StripecacheFileSystem(TreeOperations):
         return {
             "address": self.client._address,
             "timeout": self.client._timeout,
+            "deadline": self.client._deadline,
             "token_file": self.client._token_file or None,
             **self.client._tls_options,
             "ttl": self.ttl,

@@ -119,6 +119,7 @@ void AddGatewayOptions(Command& command, GatewayDaemonOptions* options) {
   command.AddFlag("--allow-plain-text", &options->gateway.allows_plain_text,
                   "Serve clients without TLS, also off loopback");
   command.AddClientOptions(&options->client);
+  command.AddDeadlineOption(&options->client);
   LowerDefaultMemory(options->gateway.memory_bytes);
   command.AddSizeOption("--memory", &options->gateway.memory_bytes,
                         "Limit on the values in transit; further requests wait");

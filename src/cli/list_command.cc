@@ -1,11 +1,11 @@
 // The subcommand that lists keys.
 
-#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "cli/key_json.h"
 #include "cli/subcommands.h"
 #include "cli/value_io.h"
 #include "common/text.h"
@@ -42,8 +42,7 @@ std::string FormatAsText(const Rows& rows, bool is_long) {
 std::string FormatAsJson(const Rows& rows, bool is_long) {
   Json json = Json::array();
   for (const auto& [name, object] : rows) {
-    const Json text =
-        IsValidUtf8(name) ? Json(name) : Json{{"base64", absl::Base64Escape(std::string(name))}};
+    const Json text = ConvertKeyToJson(name);
     if (!is_long) {
       json.push_back(text);
     } else if (object == nullptr) {

@@ -7,9 +7,11 @@
 #include "cli/subcommands.h"
 #include "cli/value_io.h"
 #include "client/runtime/buffer_pool.h"
+#include "client/token_description.h"
 #include "common/standard_error.h"
 #include "common/text.h"
 #include "common/units.h"
+#include "protocol/record.h"
 
 namespace stripecache {
 namespace {
@@ -27,6 +29,7 @@ struct ObjectArguments {
   uint64_t length = kMaxValueBytes;
   bool is_json = false;
   bool is_traced = false;
+  bool is_dry_run = false;
 };
 
 using ObjectAction = std::function<Status(const Client&, const ObjectArguments&)>;
@@ -78,15 +81,55 @@ Status GetObject(const Client& client, const ObjectArguments& arguments) {
   return WriteOutputValue(arguments.path, value->bytes);
 }
 
-Status DeleteObjectsWithPrefix(const Client& client, const std::string& prefix) {
+// `access` names the key or the prefix.
+Status PrintDeletedKeys(const Client& client, const KeyAccess& access) {
+  const bool is_prefix = access.mode == KeyAccess::Mode::kDeletePrefix;
+  RETURN_IF_ERROR(ValidateKey(access.key));
+  ASSIGN_OR_RETURN(const TokenGrant grant, FetchOwnGrant(client));
+  if (!grant.AllowsAccess(access)) {
+    return MakeError(StatusCode::kUnauthenticated, "the token may not delete the {} {}",
+                     is_prefix ? "prefix" : "key", QuoteText(access.key));
+  }
+  ListPage page;
+  if (is_prefix) {
+    ASSIGN_OR_RETURN(page, client.List({.prefix = std::string(access.key)}));
+  } else if (const Result<ObjectInfo> info = client.Stat(access.key);
+             info.GetCode() != StatusCode::kMiss) {
+    RETURN_IF_ERROR(info.GetStatus());
+    page.objects.push_back({std::string(access.key), info->size_bytes});
+  }
+  std::string text;
+  uint64_t size_bytes = 0;
+  for (const ListedObject& object : page.objects) {
+    text += EscapeText(object.key) + "\n";
+    size_bytes += object.size_bytes;
+  }
+  const size_t key_count = page.objects.size();
+  return WriteStandardOutput(text + fmt::format("would delete {} key{} with {}\n", key_count,
+                                                key_count == 1 ? "" : "s", FormatSize(size_bytes)));
+}
+
+Status DeleteObjectsWithPrefix(const Client& client, const ObjectArguments& arguments) {
+  const std::string& prefix = arguments.prefix;
   // An unset shell variable must not empty the cache.
   if (prefix.empty()) return MakeError(StatusCode::kInvalidArgument, "--prefix must not be empty");
+  if (arguments.is_dry_run)
+    return PrintDeletedKeys(client, {KeyAccess::Mode::kDeletePrefix, prefix});
   ASSIGN_OR_RETURN(const uint64_t key_count, client.DeletePrefix(prefix));
   return WriteConfirmation(fmt::format("deleted {} key{}\n", key_count, key_count == 1 ? "" : "s"));
 }
 
+Json ConvertToSeconds(std::optional<Duration> duration) {
+  return duration ? Json(ToSeconds(*duration)) : Json();
+}
+
 std::string FormatInspectionAsJson(const Inspection& inspection) {
-  Json json = {{"miss_reason", inspection.miss_reason}};
+  const std::string& cause = inspection.eviction_cause;
+  Json json = {{"miss_reason", inspection.miss_reason},
+               {"eviction_cause", cause.empty() ? Json() : Json(cause)},
+               {"seconds_since_removal", ConvertToSeconds(inspection.time_since_removal)},
+               {"history_seconds", ConvertToSeconds(inspection.history_duration)},
+               {"has_tombstone", inspection.has_tombstone}};
   if (const auto& info = inspection.info) {
     json = {{"size", info->size_bytes},
             {"stored_size", info->stored_size_bytes},
@@ -95,9 +138,8 @@ std::string FormatInspectionAsJson(const Inspection& inspection) {
             {"m", info->parity_chunk_count},
             {"content_type", EscapeText(info->content_type)},
             {"creation_time", FormatWallTime(info->creation_time)},
-            {"ttl_seconds", info->time_to_live ? Json(ToSeconds(*info->time_to_live)) : Json()},
-            {"recompute_cost_seconds",
-             info->recompute_cost ? Json(ToSeconds(*info->recompute_cost)) : Json()}};
+            {"ttl_seconds", ConvertToSeconds(info->time_to_live)},
+            {"recompute_cost_seconds", ConvertToSeconds(info->recompute_cost)}};
   }
   json["group"] = inspection.group;
   json["members"] = inspection.member_node_ids;
@@ -124,6 +166,17 @@ std::string FormatInspectionAsText(const Inspection& inspection) {
     if (info->recompute_cost) add_row("recompute cost", FormatDuration(*info->recompute_cost));
   } else {
     add_row("miss reason", inspection.miss_reason);
+    if (inspection.miss_reason == GetRecordKindName(RecordKind::kEvicted))
+      add_row("eviction cause",
+              inspection.eviction_cause.empty() ? "no longer known" : inspection.eviction_cause);
+    if (inspection.time_since_removal)
+      add_row("removed", FormatDuration(*inspection.time_since_removal) + " ago");
+    if (inspection.history_duration) {
+      add_row(
+          "history",
+          fmt::format("no value was removed in the last {}; earlier removals are no longer known",
+                      FormatDuration(*inspection.history_duration)));
+    }
   }
   add_row("group", std::to_string(inspection.group));
   add_row("members", fmt::format("{}", fmt::join(inspection.member_node_ids, " ")));
@@ -178,9 +231,12 @@ void AddDeleteCommand(Command& program) {
   const Option prefix = command.AddOption("--prefix", &arguments->prefix, "Must not be empty")
                             .SetValueName("PREFIX")
                             .ExcludeOption(key);
+  command.AddFlag("--dry-run", &arguments->is_dry_run, "Only print the keys that would be deleted");
   SetObjectAction(command, arguments, [=](const Client& client, const ObjectArguments& parsed) {
+    if (key.IsPresent() && parsed.is_dry_run)
+      return PrintDeletedKeys(client, {KeyAccess::Mode::kWrite, parsed.key});
     if (key.IsPresent()) return client.Delete(parsed.key);
-    if (prefix.IsPresent()) return DeleteObjectsWithPrefix(client, parsed.prefix);
+    if (prefix.IsPresent()) return DeleteObjectsWithPrefix(client, parsed);
     return MakeError(StatusCode::kInvalidArgument, "KEY or --prefix is required");
   });
 }

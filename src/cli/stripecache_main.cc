@@ -20,9 +20,9 @@ void RaiseFileDescriptorLimit() {
 // Stops once `selected_name` is declared, because CLI11 takes 0.5 ms to declare every command.
 void AddCommands(Command& program, std::string_view selected_name) {
   for (const auto add_commands :
-       {AddObjectCommands, AddStatusCommand, AddMembershipCommands, AddAccessCommands,
-        AddNodeCommand, AddControllerCommand, AddInitCommand, AddReloadCommand, AddUpgradeCommand,
-        AddGatewayCommand}) {
+       {AddObjectCommands, AddStatusCommand, AddDiagnosisCommands, AddMembershipCommands,
+        AddAccessCommands, AddNodeCommand, AddControllerCommand, AddInitCommand, AddReloadCommand,
+        AddUpgradeCommand, AddGatewayCommand}) {
     add_commands(program);
     if (program.HasSubcommand(selected_name)) return;
   }

@@ -7,6 +7,7 @@ namespace stripecache {
 
 void AddObjectCommands(Command& program);
 void AddListCommand(Command& program);
+void AddDiagnosisCommands(Command& program);
 void AddStatusCommand(Command& program);
 void AddMembershipCommands(Command& program);
 void AddAccessCommands(Command& program);

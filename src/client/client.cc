@@ -103,6 +103,8 @@ Result<uint64_t> Client::DeletePrefix(std::string_view prefix) const {
   return RunBlocking<Result<uint64_t>>(*this, &Client::DeletePrefixAsync, prefix);
 }
 
+ClientStatistics Client::GetStatistics() const { return runner_->GetStatistics(); }
+
 std::map<std::string, uint64_t> Client::GetCounters() const { return runner_->GetCounters(); }
 
 }  // namespace stripecache

@@ -55,4 +55,12 @@ Result<DescribeTokensReply> DescribeTokens(const Client& client, const std::vect
   });
 }
 
+Result<TokenGrant> FetchOwnGrant(const Client& client) {
+  const Result<DescribeTokensReply> reply = DescribeTokens(client, {});
+  // Release 0.3.1 has no named tokens, and checks the role of the others with each request.
+  if (reply.GetCode() == StatusCode::kInvalidArgument) return TokenGrant{.write_prefixes = {""}};
+  RETURN_IF_ERROR(reply.GetStatus());
+  return reply->own_grant;
+}
+
 }  // namespace stripecache

@@ -15,5 +15,7 @@ Call DescribeTokensAsync(const Client& client, std::vector<TokenId> ids,
 // `s3_day` is that of DescribeTokensRequest.
 Result<DescribeTokensReply> DescribeTokens(const Client& client, const std::vector<TokenId>& ids,
                                            std::optional<uint32_t> s3_day = std::nullopt);
+// Returns what the client's own token may do.
+Result<TokenGrant> FetchOwnGrant(const Client& client);
 
 }  // namespace stripecache

@@ -40,6 +40,8 @@ void AddNamespaceMetrics(const NamespaceTracker& namespaces, MetricsSnapshot& sn
               [](const State& state) { return state.events.hit_count; });
   add_counter("namespace_misses_total", "Gets that found no value; one node counts each get",
               [](const State& state) { return state.events.miss_count; });
+  add_counter("namespace_evicted_misses_total", "The misses whose value had been evicted",
+              [](const State& state) { return state.events.evicted_miss_count; });
   add_counter("namespace_quota_evictions_total", "Objects that this node evicted for the quota",
               [](const State& state) { return state.events.quota_eviction_count; });
   add_counter("namespace_memory_evictions_total", "Objects that this node evicted to free memory",

@@ -5,6 +5,7 @@
 
 #include "node/single_group_test_fixture.h"
 #include "protocol/absence_messages.h"
+#include "protocol/diagnosis_messages.h"
 #include "protocol/health_messages.h"
 #include "protocol/lease_messages.h"
 #include "protocol/listing_messages.h"
@@ -75,6 +76,11 @@ TEST_F(AuthorizationTest, EveryRequestTypeStaysWithinTheTokensPrefixes) {
   ExpectKeyRule<SavedNotice>(Role::kWrite);
   ExpectKeyRule<AbandonNotice>(Role::kWrite);
   ExpectKeyRule<LeaseRequest>(Role::kWrite);
+  ExpectKeyRule(Role::kRead, [](const char* key) { return SumUsageRequest{.prefix = key}; });
+  ExpectKeyRule(Role::kRead, [](const char* key) { return CountTrafficRequest{.prefix = key}; });
+  ExpectKeyRule(Role::kRead, [](const char* key) {
+    return CountTrafficRequest{.prefix = kOwnKey, .further_prefixes = {key}};
+  });
   ExpectKeyRule(Role::kRead, [](const char* key) { return ListRequest{.prefix = key}; });
   ExpectKeyRule(Role::kWrite, [](const char* key) {
     return ListRequest{.prefix = key, .invalidates_leases = true};

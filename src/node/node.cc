@@ -6,6 +6,7 @@
 #include "node/data/lease_table.h"
 #include "node/data/upload_tracker.h"
 #include "node/data/write_back_service.h"
+#include "node/diagnosis/usage_scan.h"
 #include "node/eviction/access_tracker.h"
 #include "node/eviction/eviction_service.h"
 #include "node/eviction/expiry_scanner.h"
@@ -40,6 +41,13 @@ struct Node::Components {
              options.advertised_address},
         context{environment, options, self, dispatcher, *access_table, groups, store},
         access_service(context, predecessor.access, [this] { return membership.HasController(); }) {
+    groups.AddListener([this](GroupIndex group) {
+      store.GetRemovalHistory().SetSlot(
+          group, groups.IsVoter(group)
+                     ? FindSlotNumber(groups.GetConfiguration(group)->current, self)
+                     : std::nullopt);
+    });
+    RegisterUsageHandler(context);
   }
 
   const NodeOptions options;

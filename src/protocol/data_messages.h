@@ -13,6 +13,7 @@
 #include "net/environment.h"
 #include "placement/cluster_map.h"
 #include "protocol/record.h"
+#include "protocol/removal.h"
 #include "protocol/rpc.h"
 
 namespace stripecache {
@@ -110,9 +111,11 @@ struct ReadReply {
   std::optional<Address> replica;
   // Replaces `replica` if each replica has a part of the chunk. Requires FeatureLevel::kLevel4.
   std::optional<ReplicaSlices> replica_slices;
+  // Present if `record` is no value.
+  std::optional<Removal> removal;
 
   STRIPECACHE_FIELDS(newer_configuration, record, held_chunks, block_checksums, replica, kAppended,
-                     replica_slices)
+                     replica_slices, kAppended, removal)
 };
 
 // Unlike other requests, a read from an older epoch is answered in the receiver's epoch if the

@@ -22,6 +22,13 @@ std::string_view GetCommonPrefix(std::string_view key, std::string_view prefix,
   return position == std::string_view::npos ? "" : key.substr(0, position + delimiter.size());
 }
 
+std::string GetPreviousKey(std::string key) {
+  if (key.empty()) return key;
+  if (key.back() == '\0') return key.substr(0, key.size() - 1);
+  key.back() = static_cast<char>(static_cast<uint8_t>(key.back()) - 1);
+  return GetLastKeyWithPrefix(key);
+}
+
 std::string GetLastKeyWithPrefix(std::string_view prefix) {
   std::string key(prefix);
   key.resize(std::max(key.size(), kMaxKeyBytes), '\xff');

@@ -27,6 +27,8 @@ std::string_view GetCommonPrefix(std::string_view key, std::string_view prefix,
                                  std::string_view delimiter);
 // Returns the greatest key that starts with `prefix`.
 std::string GetLastKeyWithPrefix(std::string_view prefix);
+// Returns the greatest key below `key`, or an empty string.
+std::string GetPreviousKey(std::string key);
 
 // ListReply::incomplete_directory, for the groups of `group_mask`.
 struct IncompleteDirectory {

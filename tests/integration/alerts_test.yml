@@ -24,6 +24,14 @@ tests:
       - {series: 'stripecache_request_duration_seconds_count{request="read_chunk"}', values: 0+60000x70}
       - {series: stripecache_gateway_hits_total, values: 0+6000x70}
       - {series: 'stripecache_events_total{event="get.hedge"}', values: 0+600x70}
+      - {series: 'stripecache_namespace_hits_total{prefix="a/"}', values: 0+600x70}
+      - {series: 'stripecache_namespace_misses_total{prefix="a/"}', values: 0+300x70}
+      - {series: 'stripecache_namespace_evicted_misses_total{prefix="a/"}', values: 0+10x70}
+      - {series: 'stripecache_namespace_used_bytes{prefix="a/"}', values: 104+0x70}
+      - {series: 'stripecache_namespace_quota_bytes{prefix="a/"}', values: 100+0x70}
+      - {series: 'stripecache_namespace_used_bytes{prefix=""}', values: 500+0x70}
+      - {series: 'stripecache_namespace_quota_bytes{prefix=""}', values: 0+0x70}
+      - {series: 'stripecache_namespace_reserve_factor', values: 1+0x70}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 65m, exp_samples: []}
 
@@ -49,7 +57,15 @@ tests:
       - {series: stripecache_chunk_bytes, values: 70+0x70}
       - {series: stripecache_gateway_hits_total, values: 0+6000x70}
       - {series: 'stripecache_events_total{event="get.hedge"}', values: 0+9000x70}
+      - {series: 'stripecache_namespace_hits_total{prefix="a/"}', values: 0+600x70}
+      - {series: 'stripecache_namespace_misses_total{prefix="a/"}', values: 0+300x70}
+      - {series: 'stripecache_namespace_evicted_misses_total{prefix="a/"}', values: 0+200x70}
+      - {series: 'stripecache_namespace_used_bytes{prefix="a/"}', values: 150+0x70}
+      - {series: 'stripecache_namespace_quota_bytes{prefix="a/"}', values: 100+0x70}
+      - {series: 'stripecache_namespace_used_bytes{prefix=""}', values: 500+0x70}
+      - {series: 'stripecache_namespace_quota_bytes{prefix=""}', values: 0+0x70}
+      - {series: 'stripecache_namespace_reserve_factor', values: 0.8+0x70}
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 65m
-        exp_samples: [{labels: "{}", value: 15}]
+        exp_samples: [{labels: "{}", value: 18}]

@@ -176,6 +176,11 @@ def test_metrics_are_valid_and_include_those_that_alerts_use(
     manual_cluster, start_daemon, reserve_address
 ):
     manual_cluster.complete_formation()
+    manual_cluster.run_command("namespace", "create", "team/")
+    wait_until(
+        lambda: "namespace_hits" in "".join(manual_cluster.fetch_metrics()),
+        "a node has the namespace",
+    )
     metrics_address = reserve_address()
     start_daemon(
         "gateway",

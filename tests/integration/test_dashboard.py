@@ -66,6 +66,7 @@ def test_every_dashboard_query_returns_a_series(
     for index in range(3):
         manual_cluster.start_node(f"--id=node-{index}", "--memory=64MB")
     manual_cluster.complete_formation()
+    manual_cluster.run_command("namespace", "create", "team/", "--quota=1GB")
     start_daemon(
         "gateway",
         f"--listen={gateway_address}",
@@ -83,7 +84,7 @@ def test_every_dashboard_query_returns_a_series(
         wait_until(run_action_and_query, f"{expression} returns a series")
 
     def write_and_read_value():
-        key = os.urandom(8).hex()
+        key = "team/" + os.urandom(8).hex()
         client.set(key, os.urandom(2_000_000))
         client.get(key)
 
@@ -95,6 +96,9 @@ def test_every_dashboard_query_returns_a_series(
     # Some series exist only after a request, an eviction, a node problem or a repair.
     wait_until(lambda: fetch_series(prometheus_address, "sum(up) == 5"), "all daemons are scraped")
     repeat_until_series_exists(write_and_read_value, "stripecache_evictions_total > 0")
+    repeat_until_series_exists(
+        write_and_read_value, "rate(stripecache_namespace_hits_total[1m]) > 0"
+    )
     repeat_until_series_exists(pause_node, "stripecache_node_problem")
     killed_node = manual_cluster.nodes.pop()
     os.killpg(killed_node.pid, signal.SIGKILL)

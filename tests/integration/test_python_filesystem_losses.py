@@ -94,7 +94,7 @@ def connect_to_cluster(cluster, monkeypatch):
 def wait_for_checkpoints(cluster, keys):
     for key in keys:
         wait_until(
-            lambda key=key: cluster.inspect_key(key).get("miss_reason") == "no_record",
+            lambda key=key: cluster.inspect_key(key).get("has_tombstone") is False,
             f"the tombstone of {key} is dropped",
         )
 

@@ -865,5 +865,5 @@ def test_each_method_of_the_native_client_is_recorded_or_reads_no_file():
     """A new method that the file system calls would otherwise hide its files from memoize."""
     methods = {x for x in vars(_native.Client) if not x.startswith(("_", "start_"))}
     batches = {"delete_prefix", "get_dataset_store", "get_many", "set_many"}
-    unrecorded = {"describe_token", "get_counters", "read_or_acquire_lease"}
+    unrecorded = {"describe_token", "get_counters", "get_statistics", "read_or_acquire_lease"}
     assert methods - unrecorded - batches - OPERATIONS_BY_METHOD.keys() == set()

@@ -736,6 +736,24 @@ MUTATIONS = [
         "!is_empty",
     ),
     Mutation(
+        "miss-reason-survives-discard",
+        "src/node/store/removal_history.cc",
+        "if (const auto entry = groups_.extract(group)) SetSlot(group, entry.mapped().slot);",
+        "std::ignore = group;",
+    ),
+    Mutation(
+        "miss-reason-from-outdated-member",
+        "src/client/read/record_quorum.cc",
+        "!peer.record || peer.record->version != record_->version ||",
+        "!peer.record ||",
+    ),
+    Mutation(
+        "deadline-without-admission",
+        "src/client/scheduling/admission_queue.cc",
+        "deadline_(is_in_batch_ ? TimePoint::max() : deadline)",
+        "deadline_(TimePoint::max())",
+    ),
+    Mutation(
         "host-cache-claim-never-expires",
         "src/client/host_cache/shared_value.cc",
         "Claim::IsLive(expiry_time, context_.environment.GetTime())",

@@ -161,7 +161,26 @@ Status PromiseChecker::FinishCheck() {
     }
     return MakeError(status.GetCode(), "{}: {}: {}", kind, key, status.GetMessage());
   }
-  return violation_;
+  RETURN_IF_ERROR(violation_);
+  for (const RememberedReason& read : remembered_reasons_)
+    RETURN_IF_ERROR(CheckRememberedReason(read));
+  return {};
+}
+
+Status PromiseChecker::CheckRememberedReason(const RememberedReason& read) const {
+  const CallType type = read.reason == RecordKind::kDeleted ? CallType::kDelete : CallType::kSet;
+  Version saved_version;
+  std::optional<Version> matching_version;
+  for (const ObservedCall& observed : calls_by_key_.at(read.key)) {
+    const RecordedCall& call = observed.call;
+    if (call.type == CallType::kGet || !observed.version) continue;
+    if (call.type == type) matching_version = std::max(matching_version, observed.version);
+    if (call.code == StatusCode::kOk && call.end_time < read.start_time)
+      saved_version = std::max(saved_version, *observed.version);
+  }
+  if (matching_version >= saved_version) return {};
+  return MakeError(StatusCode::kCorrupt, "wrong_miss_reason: {}: {} for the read at {:.6f}",
+                   read.key, GetRecordKindName(read.reason), ToSeconds(read.start_time));
 }
 
 Status PromiseChecker::CheckCreations(const std::vector<ObservedCall>& calls) const {

@@ -43,6 +43,10 @@ class PromiseChecker {
   // `call` has a value_id only if the read transferred the value. `start` is from its start_time.
   void RecordRead(const std::string& key, const RecordedCall& call, const Record& record,
                   const Address& client, const ChunkLedger::Snapshot& start);
+  // For a read that gave `reason` although the key had no record.
+  void RecordRememberedReason(const std::string& key, const RecordedCall& call, RecordKind reason) {
+    remembered_reasons_.push_back({key, call.start_time, reason});
+  }
 
   // Returns the writes that have sent a commit, by key. Each loss counts, with or without a cause.
   std::map<std::string, std::vector<VersionedWrite>> ListWrites() const;
@@ -64,6 +68,11 @@ class PromiseChecker {
     bool is_value_version = false;  // For a read: it certified a value, not a tombstone.
     bool is_false_miss = false;     // It reported that value as lost, which no fault explains.
   };
+  struct RememberedReason {
+    std::string key;
+    Duration start_time;  // Of the read.
+    RecordKind reason;
+  };
   // When a tombstone of a value first appeared.
   struct RemovalTimes {
     Duration any = Duration::max();
@@ -76,6 +85,8 @@ class PromiseChecker {
   Duration GetEarliestLossTime(const std::string& key, const RecordedCall& set,
                                const Version& version, ToleratedMiss tolerated) const;
   void ObserveListing(const ListReply& reply);
+  // Fails unless a write of the matching type is at or above each one saved before the read.
+  Status CheckRememberedReason(const RememberedReason& read) const;
   Status CheckKey(const std::string& key, ToleratedMiss tolerated) const;
 
   SimulatedCluster& cluster_;
@@ -85,6 +96,7 @@ class PromiseChecker {
   Status violation_;
   uint64_t last_value_id_ = 0;
   std::map<std::string, std::vector<ObservedCall>> calls_by_key_;
+  std::vector<RememberedReason> remembered_reasons_;
   std::map<Address, Duration> last_fence_times_;  // By client.
   std::map<Version, Stripe> committed_stripes_;
   std::map<Version, RemovalTimes> removal_times_;  // By the value's version.

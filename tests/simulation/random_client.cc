@@ -1,5 +1,6 @@
 #include "simulation/random_client.h"
 
+#include "client/runtime/call_deadline.h"
 #include "history/test_value.h"
 
 namespace stripecache {
@@ -83,7 +84,10 @@ void RandomClient::ScheduleAbandonment(int max_message_count) {
   if (network_.DrawBoolean(scenario_.abandon_probability)) {
     const Duration delay =
         network_.DrawDuration(0s, max_message_count * network_.GetOptions().max_delay);
-    timer_ = client_.process.StartTimer(delay, [this] { AbandonWrite(); });
+    // Half of these writes reach a deadline, and the writers of the others crash.
+    const bool has_deadline = delay.count() % 2 == 0;
+    timer_ = client_.process.StartTimer(
+        delay, [=, this] { has_deadline ? ExpireDeadline() : AbandonWrite(); });
   }
 }
 
@@ -144,6 +148,10 @@ void RandomClient::FinishRead(const Result<ReadOutcome>& outcome, bool transfers
       }
     }
     client_.process.CountEvent("simulation.read");
+    if (outcome->removal.kind != outcome->record.kind) {
+      client_.process.CountEvent("simulation.remembered_reason");
+      checker_.RecordRememberedReason(key_, call_, outcome->removal.kind);
+    }
     checker_.RecordRead(key_, call_, outcome->record, client_.process.GetAddress(),
                         chunks_at_start_);
   } else if (must_succeed_ || outcome.GetCode() != StatusCode::kUnavailable) {
@@ -199,6 +207,14 @@ const Record* RandomClient::GetCommittedRecord() const {
   return creation_ ? creation_->GetCommittedRecord() : nullptr;
 }
 
+void RandomClient::ExpireDeadline() {
+  must_succeed_ = false;
+  ClientContext context = client_.GetContext();
+  context.deadline = client_.process.GetTime();
+  if (write_) deadline_timer_ = StartDeadlineTimer(context, *write_);
+  if (creation_) deadline_timer_ = StartDeadlineTimer(context, *creation_);
+}
+
 void RandomClient::AbandonWrite() {
   if (!write_ && !creation_) return;
   client_.process.CountEvent("simulation.abandoned_write");
@@ -208,6 +224,7 @@ void RandomClient::AbandonWrite() {
 }
 
 void RandomClient::FinishWrite(const Status& status) {
+  deadline_timer_ = {};
   call_.end_time = cluster_.GetElapsedTime();
   call_.code = status.GetCode();
   client_.process.CountEvent("simulation.write");

@@ -24,6 +24,7 @@ class RandomClient {
   bool IsReadOnly() const { return is_read_only_; }
   bool IsIdle() const { return is_idle_; }
   bool HasLastCallSucceeded() const { return call_.IsComplete(); }
+  void ExpireDeadline();
   // Records a write in progress as if its client had crashed.
   void AbandonWrite();
 
@@ -83,6 +84,7 @@ class RandomClient {
   std::optional<RenewLeaseOperation> lease_renewal_;
   std::optional<ReleaseLeaseOperation> lease_release_;
   Handle timer_;
+  Handle deadline_timer_;
 };
 
 }  // namespace stripecache

@@ -20,6 +20,7 @@ class ClientBase(StepRunner, abc.ABC):
         address: str | None = None,
         timeout: Seconds = 10.0,
         *,
+        deadline: Seconds | None = None,
         token_file: str | os.PathLike[str] | None = None,
         tls: str | None = None,
         tls_ca_file: str | os.PathLike[str] | None = None,
@@ -35,6 +36,7 @@ class ClientBase(StepRunner, abc.ABC):
             token_file = os.environ.get("STRIPECACHE_TOKEN_FILE")
         self._address = address
         self._timeout = timeout
+        self._deadline = deadline
         self._token_file = os.path.abspath(token_file) if token_file else ""
         self._tls_options = resolve_tls_options(tls, tls_ca_file, tls_server_name)
         self._native_client: _native.Client | None = _native.Client(
@@ -44,6 +46,7 @@ class ClientBase(StepRunner, abc.ABC):
             self._tls_options["tls"] or "preferred",
             os.fsencode(self._tls_options["tls_ca_file"] or ""),
             self._tls_options["tls_server_name"] or "",
+            None if deadline is None else convert_duration("deadline", deadline),
         )
 
     def __repr__(self) -> str:
@@ -52,7 +55,7 @@ class ClientBase(StepRunner, abc.ABC):
     def __reduce__(self) -> tuple[Callable[..., Self], tuple[str, Seconds]]:
         # The pickle holds the path of the token file, never the token.
         constructor = functools.partial(
-            type(self), token_file=self._token_file, **self._tls_options
+            type(self), deadline=self._deadline, token_file=self._token_file, **self._tls_options
         )
         return constructor, (self._address, self._timeout)
 

@@ -1,7 +1,10 @@
 """Reads some columns of a table: its header, and then only the byte ranges that they need."""
 
+import contextlib
+import time
 from collections.abc import Hashable, Iterable
 
+from stripecache import _native
 from stripecache._calls.client_base import ClientBase
 from stripecache._calls.object_calls import MAX_INLINE_SIZE, TypedValue
 from stripecache._codecs.columns import Columns, SparseBuffer
@@ -34,11 +37,16 @@ async def read_columns(
     labels = list(columns)
     if len(set(labels)) < len(labels):
         raise ValueError(f"columns {labels!r} contains a label more than once")
+    token = _native.call_start_time_ns.set(time.monotonic_ns())
     try:
         value = await read_column_ranges(client, key, labels)
     except VersionChangedError:
         # A whole get is one call, so it finishes however often the key is overwritten.
         value = await client._call("get_typed", key)
+    finally:
+        # The garbage collector can close an abandoned coroutine in another context.
+        with contextlib.suppress(ValueError):
+            _native.call_start_time_ns.reset(token)
     if value is None:
         return default
     runs_inline = len(value[1]) <= MAX_INLINE_SIZE

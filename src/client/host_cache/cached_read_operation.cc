@@ -145,9 +145,7 @@ uint64_t CachedReadOperation::CountLargeRangeBytes(const Record& record) const {
   const Result<std::vector<ValueRange>> ranges = options_.select_ranges(record);
   if (!ranges.IsOk()) return 0;
   const uint64_t value_bytes = GetValueSize(record);
-  uint64_t size_bytes = 0;
-  for (const auto& [offset, destination] : *ranges)
-    size_bytes += std::min(destination.size(), value_bytes - std::min(offset, value_bytes));
+  const uint64_t size_bytes = CountRangeBytes(*ranges, value_bytes);
   return size_bytes >= value_bytes / kMaxPrefetchFactor ? std::min(size_bytes, value_bytes) : 0;
 }
 
@@ -163,6 +161,7 @@ bool CachedReadOperation::ChoosePrefetch() {
 
 void CachedReadOperation::StartPrefetch() {
   context_.environment.CountEvent("host_cache.prefetch");
+  has_prefetched_ = true;
   may_prefetch_ = false;
   value_->GetSlot().has_waiter = 1;
   ReadOptions options{.is_continued = [] { return true; }};
@@ -364,6 +363,7 @@ void CachedReadOperation::FinishFromCache() {
     context_.environment.CountEvent(has_followed_ ? "host_cache.shared_transfer"
                                                   : "host_cache.hit");
     value_->RecordHit();
+    is_host_cache_hit_ = !has_prefetched_;
   }
   FinishRead(*outcome_);
 }

@@ -40,6 +40,8 @@ class CachedReadOperation final : public CompositeOperation<Result<ReadOutcome>>
   void RetryAllocation();
   // After a hit: the value, unless it is in the buffer from allocate_buffer.
   const std::optional<Buffer>& GetMapping() const { return mapping_; }
+  // Whether the read has succeeded without a transfer of its own.
+  bool IsHostCacheHit() const { return is_host_cache_hit_; }
 
  private:
   bool IsWholeValue() const { return options_.allocate_buffer != nullptr; }
@@ -105,6 +107,8 @@ class CachedReadOperation final : public CompositeOperation<Result<ReadOutcome>>
   TimePoint progress_time_;
   Handle timer_;
   std::optional<Buffer> mapping_;
+  bool has_prefetched_ = false;
+  bool is_host_cache_hit_ = false;
   PhaseTrace trace_;                       // Of the reads that have ended.
   std::optional<TimePoint> outcome_time_;  // Since when no read has been running.
   bool may_prefetch_ = true;

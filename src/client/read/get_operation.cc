@@ -56,7 +56,9 @@ GetOperation::GetOperation(ClientContext context, std::string key, AsyncBufferAl
 }
 
 void GetOperation::StartSteps() {
-  ticket_.emplace(context_.state.read_admission, context_.batch_index, [this] { StartRead(); });
+  ticket_.emplace(
+      context_.state.read_admission, context_.batch_index, [this] { StartRead(); },
+      context_.deadline);
   if (ticket_->IsAdmitted()) StartRead();
 }
 
@@ -83,7 +85,7 @@ void GetOperation::HandleOutcome(const Result<ReadOutcome>& outcome) {
   if (!outcome.IsOk()) return Finish(outcome.GetStatus());
   const Record& record = outcome->record;
   if (!record.IsValue()) {
-    return Finish(Status(StatusCode::kMiss, std::string(GetRecordKindName(record.kind))));
+    return Finish(Status(StatusCode::kMiss, std::string(GetRecordKindName(outcome->removal.kind))));
   }
   if (const std::optional<Buffer>& mapping = read_->GetMapping()) {
     // The host keeps one copy of a shared value.
@@ -92,7 +94,19 @@ void GetOperation::HandleOutcome(const Result<ReadOutcome>& outcome) {
   }
   Value value{DescribeObject(record), pooled_buffer_.bytes, pooled_buffer_.owner};
   value.info.trace = outcome->trace;
+  sample_.size_bytes = CountReturnedBytes(record);
+  sample_.is_host_cache_hit = read_->IsHostCacheHit();
   Finish(std::move(value));
+}
+
+uint64_t GetOperation::CountReturnedBytes(const Record& record) const {
+  if (!options_.select_ranges) return GetValueSize(record);
+  const Result<std::vector<ValueRange>> ranges = options_.select_ranges(record);
+  return ranges.IsOk() ? CountRangeBytes(*ranges, GetValueSize(record)) : 0;
+}
+
+CallSample GetOperation::GetCallSample() const {
+  return options_.allocate_buffer || options_.select_ranges ? sample_ : CallSample();
 }
 
 Result<MutableByteSpan> GetOperation::RequestBuffer(const Record& record) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "client/host_cache/cached_read_operation.h"
+#include "client/runtime/call_sample.h"
 #include "client/runtime/composite_operation.h"
 #include "stripecache/client.h"
 
@@ -29,6 +30,7 @@ class GetOperation final : public CompositeOperation<Result<Value>> {
 
   void Abort(const Status& cause) override { Finish(cause); }
   bool IsClusterReplaced() const override { return read_ && read_->IsClusterReplaced(); }
+  CallSample GetCallSample() const;
 
  private:
   struct Allocation;
@@ -36,6 +38,7 @@ class GetOperation final : public CompositeOperation<Result<Value>> {
   void StartSteps() override;
   void StartRead();
   void HandleOutcome(const Result<ReadOutcome>& outcome);
+  uint64_t CountReturnedBytes(const Record& record) const;
   // Fails with kNotReady while the allocator has not answered.
   Result<MutableByteSpan> RequestBuffer(const Record& record);
   void SuspendRead();
@@ -51,6 +54,7 @@ class GetOperation final : public CompositeOperation<Result<Value>> {
   Duration suspension_delay_ = 20ms;
   Handle suspension_timer_;
   Buffer pooled_buffer_;
+  CallSample sample_{CallSample::Kind::kGet};
   std::optional<AdmissionQueue::Ticket> ticket_;
   std::optional<CachedReadOperation> read_;
 };

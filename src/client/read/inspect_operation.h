@@ -31,7 +31,15 @@ class InspectOperation final : public CompositeOperation<Result<Inspection>> {
     if (outcome.record.IsValue()) {
       inspection.info = DescribeObject(outcome.record);
     } else {
-      inspection.miss_reason = GetRecordKindName(outcome.record.kind);
+      const auto& [kind, cause, age] = outcome.removal;
+      inspection.miss_reason = GetRecordKindName(kind);
+      if (cause) inspection.eviction_cause = kEvictionCauseNames[static_cast<size_t>(*cause)];
+      if (kind == RecordKind::kNoRecord) {
+        inspection.history_duration = age;
+      } else if (age > 0s) {
+        inspection.time_since_removal = age;
+      }
+      inspection.has_tombstone = outcome.record.kind != RecordKind::kNoRecord;
     }
     for (const Member& member : GetVoters(*view.GetConfiguration(inspection.group))) {
       inspection.member_node_ids.push_back(view.GetNodeId(member));

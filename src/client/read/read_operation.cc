@@ -28,6 +28,13 @@ ChunkSelection ChooseExtraChunks(const LinkWindow& window) {
 
 }  // namespace
 
+uint64_t CountRangeBytes(std::span<const ValueRange> ranges, uint64_t value_bytes) {
+  uint64_t size_bytes = 0;
+  for (const auto& [offset, destination] : ranges)
+    size_bytes += std::min(destination.size(), value_bytes - std::min(offset, value_bytes));
+  return size_bytes;
+}
+
 Status ValidateBufferSize(ByteSpan buffer, uint64_t value_bytes) {
   if (buffer.size() >= value_bytes) return {};
   return MakeError(StatusCode::kInvalidArgument,
@@ -224,6 +231,7 @@ void ReadOperation::AdvanceState() {
   if (!status->IsOk()) return FinishRead(*status);
   quorum_->RecordReplyTime();
   ReadOutcome outcome{*record};
+  if (!record->IsValue()) outcome.removal = quorum_->GetRemoval();
   if (options_.locate_chunks) outcome.chunks = quorum_->GetHeldChunks(record->stripe);
   FinishRead(std::move(outcome));
 }
@@ -247,7 +255,7 @@ void ReadOperation::FinishRead(Result<ReadOutcome> outcome) {
     outcome->trace = tracer_.FinishTrace(environment_.GetTime());
     state_.health.PublishSilentNodes(environment_, start_time_);
     if (!outcome->record.IsValue() || !options_.is_continued || !options_.is_continued())
-      quorum_->ReportOutcome(outcome->record.kind);
+      quorum_->ReportOutcome(outcome->removal.kind);
   }
   ReleaseTransfer();
   Finish(std::move(outcome));

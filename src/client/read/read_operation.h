@@ -19,6 +19,8 @@ struct ReadOutcome {
   // With ReadOptions::locate_chunks: the chunks of the record's stripe on the nodes that answered.
   std::vector<HeldChunk> chunks;
   PhaseTrace trace;
+  // For a miss. Its kind is the reason. Its age is 0 if no member remembers it.
+  Removal removal{.kind = record.kind};
 };
 
 // What the reader's host has of a key, before the record is known.
@@ -60,6 +62,9 @@ struct ReadOptions {
 
 // Returns an id for ReadRequest that is younger than those of all earlier calls.
 uint32_t CreateReaderId(const ClientContext& context);
+
+// Returns the bytes of `ranges` that are within a value of `value_bytes`.
+uint64_t CountRangeBytes(std::span<const ValueRange> ranges, uint64_t value_bytes);
 
 // Fails with kInvalidArgument, naming the required size.
 Status ValidateBufferSize(ByteSpan buffer, uint64_t value_bytes);

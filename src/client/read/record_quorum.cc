@@ -179,6 +179,7 @@ PayloadReceiver RecordQuorum::HandleResponse(Peer& peer, Response<ReadRequest>& 
         {peer.member, reply, response.payload_size, peer.request_time, peer.call, peer.trace});
     peer.record = std::move(reply.record);
     peer.held_chunks = std::move(reply.held_chunks);
+    peer.removal = reply.removal;
   } else {
     peer.state = Peer::State::kFailed;
   }
@@ -246,6 +247,20 @@ bool RecordQuorum::SelectRecord() {
   is_certified_ = false;
   write_back_.reset();
   return true;
+}
+
+// A member with the selected floor has stored every earlier record of the key. Any other may
+// remember an outdated one.
+Removal RecordQuorum::GetRemoval() const {
+  Removal removal{.kind = record_->kind};
+  for (const Peer& peer : peers_) {
+    if (!peer.record || peer.record->version != record_->version ||
+        peer.record->kind != record_->kind || !peer.removal || !peer.removal->IsValid())
+      continue;
+    if (record_->kind == RecordKind::kNoRecord || peer.removal->kind == record_->kind)
+      removal.Merge(*peer.removal);
+  }
+  return removal;
 }
 
 void RecordQuorum::CertifyRecord() {

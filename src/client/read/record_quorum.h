@@ -50,6 +50,8 @@ class RecordQuorum {
   // and a tie selects nothing. Returns whether that changed the record.
   bool SelectRecord();
   const std::optional<Record>& GetRecord() const { return record_; }
+  // Returns what the members that answered with the record, which is no value, remember of it.
+  Removal GetRemoval() const;
   // Returns whether a quorum has the record or a higher version.
   bool IsCertified() const { return is_certified_; }
   // Writes the record back if necessary. While the quorum is incomplete, or `needs_survey`, keeps
@@ -88,6 +90,7 @@ class RecordQuorum {
     ConfigurationPointer configuration;
     std::optional<Record> record;
     std::vector<ChunkId> held_chunks;
+    std::optional<Removal> removal;
     TracedRequest trace;  // Of `call`.
 
     bool IsWaiting() const { return state == State::kPending || state == State::kLate; }

@@ -168,6 +168,12 @@ MapStamp CallRunner::GetWriteStamp() {
   return {state.write_revision, state.write_generation_sum};
 }
 
+ClientStatistics CallRunner::GetStatistics() {
+  const Result<const ProcessState*> process = GetProcessState();
+  return process.IsOk() ? (*process)->statistics->GetStatistics()
+                        : StatisticsRecorder().GetStatistics();
+}
+
 std::map<std::string, uint64_t> CallRunner::GetCounters() {
   const Result<const ProcessState*> process = GetProcessState();
   if (!process.IsOk()) return {};

@@ -14,6 +14,7 @@
 #include "client/runtime/call_deadline.h"
 #include "client/runtime/call_waiter.h"
 #include "client/runtime/loop_pool.h"
+#include "client/runtime/statistics_recorder.h"
 #include "stripecache/client.h"
 
 namespace stripecache {
@@ -46,6 +47,15 @@ class CallRunner {
     return call;
   }
 
+  // The deadline of the operations that `start` starts on this thread counts from `start_time`, if
+  // there is one, because they continue a call that began then.
+  template <typename Start>
+  static Call ContinueCall(std::optional<TimePoint> start_time, const Start& start) {
+    earlier_start_time_ = start_time;
+    const absl::Cleanup reset = [] { earlier_start_time_.reset(); };
+    return start();
+  }
+
   // Calls `start(on_done, waiter)`, which returns a Call, and waits for the outcome.
   template <typename Outcome, typename Start>
   Outcome RunCall(const Start& start, LoopChoice choice = LoopChoice::kMainLoop) {
@@ -75,6 +85,7 @@ class CallRunner {
   // would stop the loop forever.
   Result<std::shared_ptr<const ClientLoop>> ChooseLoopForWaiting(LoopChoice choice);
   std::map<std::string, uint64_t> GetCounters();
+  ClientStatistics GetStatistics();
   // Returns the creation time of a value that is set now.
   WallTime GetCorrectedWallTime();
   // Returns that of a recent write, or zero before the first.
@@ -89,6 +100,7 @@ class CallRunner {
     // admits it, and no call has failed since.
     std::shared_ptr<std::atomic<bool>> is_cluster_verified = std::make_shared<std::atomic<bool>>();
     std::map<std::string, uint64_t> initial_counters = loops->GetCounters();
+    std::shared_ptr<StatisticsRecorder> statistics = std::make_shared<StatisticsRecorder>();
     uint64_t fork_count = EventLoop::GetForkCount();
   };
   template <typename OperationType>
@@ -100,6 +112,7 @@ class CallRunner {
   Result<std::unique_ptr<ProcessState>> CreateProcessState(const NameResolver& seeds) const;
 
   static inline thread_local uint32_t batch_index_ = 0;
+  static inline thread_local std::optional<TimePoint> earlier_start_time_;
   static inline thread_local const ClientLoop* assigned_loop_ = nullptr;
 
   const ClientOptions options_;
@@ -131,6 +144,10 @@ struct CallRunner::OperationCall : std::enable_shared_from_this<OperationCall<Op
     if (is_on_main_loop) loops->UpdateExtraLoops();
     const bool is_answered = outcome.IsOk() || outcome.GetCode() == StatusCode::kMiss;
     if (is_on_main_loop || !is_answered) *is_cluster_verified = is_answered;
+    if constexpr (requires { operation->GetCallSample(); }) {
+      statistics->RecordCall(operation->GetCallSample(), GetStatusOf(outcome),
+                             context->environment.GetTime() - start_time);
+    }
     operation = nullptr;
     if (trace_recorder) trace_recorder->FinishTrace(GetStatusOf(outcome));
     trace_recorder = nullptr;
@@ -158,6 +175,8 @@ struct CallRunner::OperationCall : std::enable_shared_from_this<OperationCall<Op
   std::shared_ptr<LoopPool> loops;
   bool is_on_main_loop = true;
   std::shared_ptr<std::atomic<bool>> is_cluster_verified;
+  std::shared_ptr<StatisticsRecorder> statistics;
+  TimePoint start_time;
   std::optional<ClientContext> context;
   // Keeps the state of `context` alive.
   std::function<std::unique_ptr<OperationType>(const ClientContext&)> create_operation;
@@ -191,6 +210,8 @@ Call CallRunner::StartOperation(Status validation,
   call->loops = (*process)->loops;
   call->is_on_main_loop = loop.state == (*process)->main_loop.state;
   call->is_cluster_verified = (*process)->is_cluster_verified;
+  call->statistics = (*process)->statistics;
+  call->start_time = runtime.GetLoop().GetTime();
   call->retention = runtime.RetainLoop();
   call->on_done = std::move(on_done);
   if (options_.on_read_trace)
@@ -198,11 +219,12 @@ Call CallRunner::StartOperation(Status validation,
         std::make_unique<TraceRecorder>(runtime.GetLoop(), options_.on_read_trace);
   // An operation that spans a computation has `kIgnoresDeadline`.
   constexpr bool kHasDeadline = !requires { OperationType::kIgnoresDeadline; };
-  call->context.emplace(ClientContext{
-      runtime.GetLoop(), *loop.state, options_.timeout, &call->buffer_guard, batch_index_,
-      call->is_on_main_loop ? (*process)->client_number : 0,
-      ComputeDeadline(runtime.GetLoop().GetTime(), kHasDeadline ? options_.deadline : std::nullopt),
-      call->trace_recorder.get()});
+  call->context.emplace(
+      ClientContext{runtime.GetLoop(), *loop.state, options_.timeout, &call->buffer_guard,
+                    batch_index_, call->is_on_main_loop ? (*process)->client_number : 0,
+                    ComputeDeadline(earlier_start_time_.value_or(call->start_time),
+                                    kHasDeadline ? options_.deadline : std::nullopt),
+                    call->trace_recorder.get()});
   call->create_operation = [state = loop.state,
                             ... arguments = std::move(arguments)](const ClientContext& context) {
     return std::make_unique<OperationType>(context, arguments...);

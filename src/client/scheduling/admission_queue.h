@@ -13,13 +13,18 @@ namespace stripecache {
 // call at a time, so neither a long batch nor a stream of short ones holds up another.
 // A batch runs only as many calls as keep the link busy, because the first requests of all of them
 // would occupy the loop for many milliseconds.
+//
+// While the link has a backlog, only as many single calls with a deadline run as have recently
+// ended in an eighth of it. The others wait, newest first, so those that expire have cost the nodes
+// nothing. See journal/deadlines.md.
 class AdmissionQueue {
  public:
   // A position in the queue, and after admission a share of its capacity. Destruction frees either.
   class Ticket {
    public:
     // Unless the ticket is admitted at once, `on_admitted` runs later as a callback.
-    Ticket(AdmissionQueue& queue, uint32_t batch_index, std::function<void()> on_admitted);
+    Ticket(AdmissionQueue& queue, uint32_t batch_index, std::function<void()> on_admitted,
+           TimePoint deadline = TimePoint::max());
     Ticket(const Ticket&) = delete;
     Ticket& operator=(const Ticket&) = delete;
     ~Ticket();
@@ -29,10 +34,13 @@ class AdmissionQueue {
    private:
     friend class AdmissionQueue;
 
+    std::multimap<uint64_t, Ticket*>& GetWaitingTickets();
+
     AdmissionQueue& queue_;
     std::function<void()> on_admitted_;
     const bool is_in_batch_;
-    bool is_admitted_;
+    const TimePoint deadline_;
+    bool is_admitted_ = false;
     std::multimap<uint64_t, Ticket*>::iterator position_;
   };
 
@@ -42,7 +50,12 @@ class AdmissionQueue {
  private:
   using TicketMap = std::multimap<uint64_t, Ticket*>;  // By round.
 
-  bool HasWaitingTickets() const { return !single_tickets_.empty() || !batch_tickets_.empty(); }
+  bool HasWaitingTickets() const {
+    return !single_tickets_.empty() || !batch_tickets_.empty() || !deadline_tickets_.empty();
+  }
+  // Returns the number of calls that have ended within about `deadline_window_`.
+  double GetRecentCallCount() const;
+  bool IsWithinDeadlineCapacity() const;
   // Returns the map whose first ticket is next, or null if none can be admitted.
   TicketMap* ChooseNextTickets();
   void ScheduleAdmission();
@@ -57,6 +70,11 @@ class AdmissionQueue {
   uint64_t round_ = 0;
   TicketMap single_tickets_;
   TicketMap batch_tickets_;
+  TicketMap deadline_tickets_;  // The latest deadline first.
+  Duration deadline_window_{0};
+  double recent_call_count_ = 0;  // At `last_end_time_`.
+  TimePoint last_end_time_;
+  size_t extra_deadline_call_count_ = 0;  // That this run of AdmitTickets may add for an idle link.
   bool is_admission_scheduled_ = false;
   Handle timer_;
 };

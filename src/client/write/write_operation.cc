@@ -122,6 +122,12 @@ void WriteOperation::Abort(const Status& cause) {
   Finish(MakeWriteError(cause, /*has_sent_commit=*/commit_.has_value()));
 }
 
+CallSample WriteOperation::GetCallSample() const {
+  if (!write_.value) return {};
+  return {CallSample::Kind::kSet,
+          uncompressed_bytes_ > 0 ? uncompressed_bytes_ : GetTotalSize(*write_.value)};
+}
+
 void WriteOperation::CompressValue() {
   const uint64_t value_bytes = GetTotalSize(*write_.value);
   Result<Buffer> output = AllocatePooledBuffer(ValueEncoder::GetMaxStoredSize(value_bytes));
@@ -141,7 +147,8 @@ void WriteOperation::CompressValue() {
 }
 
 void WriteOperation::AwaitAdmission() {
-  ticket_.emplace(state_.write_admission, batch_index_, [this] { StartWithMap(); });
+  ticket_.emplace(
+      state_.write_admission, batch_index_, [this] { StartWithMap(); }, GetContext().deadline);
   if (ticket_->IsAdmitted()) StartWithMap();
 }
 

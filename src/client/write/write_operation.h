@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "client/runtime/call_sample.h"
 #include "client/runtime/operation.h"
 #include "client/runtime/quorum_call.h"
 #include "client/write/stripe_writer.h"
@@ -50,6 +51,7 @@ class WriteOperation final : public Operation<Result<Version>> {
       : Operation(context), write_(std::move(write)) {}
 
   void Abort(const Status& cause) override;
+  CallSample GetCallSample() const;
 
   // Returns the record once its commit has been sent, and null before.
   const Record* GetCommittedRecord() const { return commit_ ? &record_ : nullptr; }

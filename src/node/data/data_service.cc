@@ -88,11 +88,14 @@ void DataService::HandleRead(const ReadRequest& request, const Responder<ReadReq
         {StatusCode::kInvalidArgument,
          "the value is compressed; upgrade this client to release 0.3.1 or later"});
   }
+  if (reply.record && !reply.record->IsValue())
+    reply.removal = context_.store.GetRemovalHistory().FindRemoval(group, request.key);
   Payload payload;
   if (reply.record && request.GetAccess() != ReadAccess::kNone) {
     const KeyPosition position =
         GetKeyPosition(request.key, *groups.GetConfiguration(group), context_.self);
     if (position.is_first && !request.reports_outcome) CountRead(request.key, reply.record->kind);
+    if (position.is_first && traffic_.IsCounting()) traffic_.RecordRead(request, *reply.record);
     if (position.observes_reads) accesses_.RecordRead(group, request.key);
     if (reply.record->IsValue() && reply.record->stripe.id != request.cached_stripe_id)
       payload = SelectChunk(request, reply);
@@ -110,6 +113,8 @@ void DataService::CountRead(std::string_view key, RecordKind kind) {
   ++read_counts_[static_cast<size_t>(kind)];
   usage_.CountEvent(key, kind == RecordKind::kValue ? &UsageCounter::EventCounts::hit_count
                                                     : &UsageCounter::EventCounts::miss_count);
+  if (kind == RecordKind::kEvicted)
+    usage_.CountEvent(key, &UsageCounter::EventCounts::evicted_miss_count);
 }
 
 Payload DataService::SelectChunk(const ReadRequest& request, ReadReply& reply) {
@@ -350,6 +355,10 @@ Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {
     // A checkpoint can free the previous chunk before any SavedNotice arrives.
     readers_.PinSupersededChunks(group, request.key, request.record.version);
     accesses_.RecordCommit(group, request.key, request.record);
+    if (traffic_.IsCounting() &&
+        GetKeyPosition(request.key, *context_.groups.GetConfiguration(group), context_.self)
+            .is_first)
+      traffic_.RecordSet(request.key, request.record);
     allowance_.RecordCommit(group, previous, request.record);
     quotas_.RecordCommit(group, request.key, previous, request.record);
   }

@@ -10,6 +10,7 @@
 #include "node/data/reader_table.h"
 #include "node/data/upload_queue.h"
 #include "node/data/version_validator.h"
+#include "node/diagnosis/traffic_counter.h"
 #include "node/hot_replicas/replica_cache.h"
 #include "node/hot_replicas/replica_router.h"
 #include "node/node_context.h"
@@ -77,6 +78,7 @@ class DataService {
   UsageCounter& usage_;
   AbsenceService absence_service_{context_};
   ListingService listing_service_{context_, leases_};
+  TrafficCounter traffic_{context_};
   ReaderTable readers_{context_};
   VersionValidator versions_{context_};
   ReplicaCache replica_cache_{context_};

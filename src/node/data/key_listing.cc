@@ -9,14 +9,6 @@ namespace {
 // Of a search in the records or the lost keys of one group.
 constexpr Duration kSeekCost = 1us;
 
-// Returns the greatest key below `key`, or an empty string.
-std::string GetPreviousKey(std::string key) {
-  if (key.empty()) return key;
-  if (key.back() == '\0') return key.substr(0, key.size() - 1);
-  key.back() = static_cast<char>(static_cast<uint8_t>(key.back()) - 1);
-  return GetLastKeyWithPrefix(key);
-}
-
 }  // namespace
 
 void KeyListing::Item::MarkPendingCommit(const Version& pending_version) {

@@ -77,6 +77,7 @@ void ObjectRemover::AddTombstone(Batch& batch, std::string key, EvictionCause ca
     environment_.CountEvent("eviction.expired");
   } else {
     environment_.CountEvent("eviction.evicted");
+    store_.GetRemovalHistory().RecordEviction(batch.group, key, cause);
     const Duration age = environment_.GetTime().time_since_epoch() -
                          std::chrono::seconds(header.access_time_seconds);
     ++eviction_counts_[static_cast<size_t>(cause)];

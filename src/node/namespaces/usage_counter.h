@@ -28,6 +28,7 @@ class UsageCounter {
   struct EventCounts {
     uint64_t hit_count = 0;
     uint64_t miss_count = 0;
+    uint64_t evicted_miss_count = 0;  // A part of miss_count.
     uint64_t quota_eviction_count = 0;
     uint64_t memory_eviction_count = 0;
   };

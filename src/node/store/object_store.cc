@@ -18,6 +18,7 @@ ObjectStore::ObjectStore(Environment& environment, const NodeOptions& options)
     : environment_(environment),
       options_(options),
       pool_(std::make_shared<MemoryPool>(options.memory_bytes)),
+      removals_(environment, options.memory_bytes),
       tick_timer_(environment.StartTimer(kTickInterval, [this] { HandleTick(); })) {}
 
 GroupVersions ObjectStore::GetVersions(GroupIndex group) const {
@@ -62,6 +63,7 @@ void ObjectStore::VisitEntries(GroupIndex group, std::string_view start_after,
 
 void ObjectStore::DiscardRecords(GroupIndex group, bool keeps_names) {
   losses_.RecordDiscard(group, keeps_names);
+  removals_.ForgetGroup(group);
   if (GroupStore* state = groups_.FindGroup(group)) {
     state->DiscardRecords();
     memory_.GetCompactor().ScheduleRecordRemoval(group);
@@ -70,6 +72,7 @@ void ObjectStore::DiscardRecords(GroupIndex group, bool keeps_names) {
 
 void ObjectStore::DropGroup(GroupIndex group, bool keeps_names) {
   losses_.RecordDiscard(group, keeps_names);
+  removals_.ForgetGroup(group);
   if (auto state = groups_.ExtractGroup(group))
     memory_.GetCompactor().ScheduleGroupRelease(std::move(state));
 }
@@ -130,6 +133,7 @@ Status ObjectStore::MergeRecord(GroupIndex group, std::string_view key, const Re
   if (is_stored) recent_writes_.RecordWrite(key, environment_.GetTime());
   if (is_stored && is_new) losses_.RecordNewKey(group, key);
   if (is_stored) {
+    removals_.RecordChange(group, key, record.kind);
     ReportValue(group, key, previous_header, /*is_added=*/false);
     ReportValue(group, key, header, /*is_added=*/true);
   } else {
@@ -147,6 +151,7 @@ void ObjectStore::DropTombstone(GroupIndex group, std::string_view key, const Ve
   if (const Record record = ConvertToRecord(key, *entry);
       !record.IsValue() && record.version == version) {
     if (record.kind != RecordKind::kDeleted) losses_.RecordLoss(group, key, record.kind);
+    if (entry->header.kind == RecordKind::kValue) removals_.RecordChange(group, key, record.kind);
     ReportValue(group, key, entry->header, /*is_added=*/false);
     groups_.FindGroup(group)->EraseEntry(key, *std::move(entry));
   }

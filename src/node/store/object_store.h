@@ -17,6 +17,7 @@
 #include "node/store/group_store_map.h"
 #include "node/store/memory_manager.h"
 #include "node/store/recent_writes.h"
+#include "node/store/removal_history.h"
 #include "protocol/record.h"
 #include "protocol/storage_messages.h"
 
@@ -65,6 +66,7 @@ class ObjectStore {
   MemoryBudget& GetBudget() { return memory_.GetBudget(); }
   const MemoryBudget& GetBudget() const { return memory_.GetBudget(); }
   LossTracker& GetLossTracker() { return losses_; }
+  RemovalHistory& GetRemovalHistory() { return removals_; }
   const RecentWrites& GetRecentWrites() const { return recent_writes_; }
   const LossTable& GetLosses() const { return losses_.GetTable(); }
 
@@ -152,6 +154,7 @@ class ObjectStore {
   const NodeOptions& options_;
   const std::shared_ptr<MemoryPool> pool_;
   RecentWrites recent_writes_{environment_.GetTime()};
+  RemovalHistory removals_;
   StoreTotals totals_;
   GroupStoreMap groups_{*pool_, totals_};
   MemoryManager memory_{environment_, options_, pool_, groups_, totals_};

@@ -21,6 +21,7 @@ OPERATIONS_BY_METHOD = {
     "delete": Operation.REMOVE,
     "delete_version": Operation.REMOVE,
     "expire_version": Operation.REMOVE,
+    "explain_miss": Operation.STAT,
     "get": Operation.READ,
     "get_into": Operation.READ,
     "get_range": Operation.READ,
