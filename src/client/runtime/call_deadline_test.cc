@@ -8,6 +8,7 @@
 #include "client/client_test_fixture.h"
 #include "client/read/get_operation.h"
 #include "client/write/delete_prefix_operation.h"
+#include "simulation/scripted_test_fixture.h"
 
 namespace stripecache {
 namespace {
@@ -80,6 +81,42 @@ TEST_F(CallDeadlineTest, PrefixDeleteHasAnUnknownOutcomeOnlyAfterACommit) {
   EXPECT_EQ(ReadValue(client_, value), "deleted");
 }
 
+class ShortDeadlineTest : public ScriptedTestFixture {
+ protected:
+  // Returns whether one of up to 500 consecutive reads succeeds within its 20 ms.
+  bool ReadUntilSuccess() {
+    for (int count = 0; count < 500; ++count) {
+      ClientContext context = client->GetContext();
+      context.deadline = context.environment.GetTime() + 20ms;
+      ReadOperation read(context, kKey);
+      read.Start();
+      const Handle timer = StartDeadlineTimer(context, read);
+      WaitUntil([&] { return read.IsDone(); });
+      if (read.TakeOutcome().IsOk()) return true;
+    }
+    return false;
+  }
+};
+
+TEST_F(ShortDeadlineTest, FirstMapMayTakeLongerThanTheDeadline) {
+  StartCluster();
+  client = &AddClient();
+  const Address address = client->process.GetAddress();
+  AddRule({.extra_delay = 300ms}, [&](const SentMessage& message) {
+    return message.destination == address && message.request_type == GetMapRequest::kType;
+  });
+  EXPECT_TRUE(ReadUntilSuccess());
+  ClearRules();
+}
+
+TEST_F(ShortDeadlineTest, ClientLearnsThatItsSilentMembersHaveLeft) {
+  StartCluster();
+  for (const SimulatedNode* node : members) DrainMember(node);
+  ExpectConvergence();
+  for (const SimulatedNode* node : members) node->process->Pause();
+  EXPECT_TRUE(ReadUntilSuccess());
+}
+
 TEST(ComputeDeadlineTest, Saturates) {
   EXPECT_EQ(ComputeDeadline(TimePoint(1s), Duration::max()), TimePoint::max());
 }
@@ -111,7 +148,7 @@ class OverloadTest : public testing::TestWithParam<bool> {
     ClientContext context = client.GetContext();
     context.deadline = context.environment.GetTime() + kDeadline;
     const auto call = calls_.emplace(calls_.end());
-    const auto on_done = [=, this](const auto& outcome) {
+    const auto on_done = [this, index, call](const auto& outcome) {
       if (outcome.IsOk()) useful_bytes_ += GetValue(index).size();
       calls_.erase(call);
     };

@@ -219,12 +219,13 @@ Call CallRunner::StartOperation(Status validation,
         std::make_unique<TraceRecorder>(runtime.GetLoop(), options_.on_read_trace);
   // An operation that spans a computation has `kIgnoresDeadline`.
   constexpr bool kHasDeadline = !requires { OperationType::kIgnoresDeadline; };
-  call->context.emplace(
-      ClientContext{runtime.GetLoop(), *loop.state, options_.timeout, &call->buffer_guard,
-                    batch_index_, call->is_on_main_loop ? (*process)->client_number : 0,
-                    ComputeDeadline(earlier_start_time_.value_or(call->start_time),
-                                    kHasDeadline ? options_.deadline : std::nullopt),
-                    call->trace_recorder.get()});
+  call->context.emplace(ClientContext{
+      runtime.GetLoop(), *loop.state,
+      kHasDeadline ? options_.timeout : LimitTimeout(options_.timeout, options_.deadline),
+      &call->buffer_guard, batch_index_, call->is_on_main_loop ? (*process)->client_number : 0,
+      ComputeDeadline(earlier_start_time_.value_or(call->start_time),
+                      kHasDeadline ? options_.deadline : std::nullopt),
+      call->trace_recorder.get()});
   call->create_operation = [state = loop.state,
                             ... arguments = std::move(arguments)](const ClientContext& context) {
     return std::make_unique<OperationType>(context, arguments...);

@@ -22,13 +22,15 @@ void MapRefresher::AwaitFirstMap(const ClientContext& context,
   while (!waiters_.empty() && waiters_.back().expired()) waiters_.pop_back();
   waiters_.push_back(waiter);
   if (waiters_.size() > 1) return;
+  context.state.seeds.StartLookups(kMaxSeedLookupAge);
+  // The fetch of an expired call continues, since it may take longer than any call's deadline.
+  if (context.deadline != TimePoint::max() && !first_map_request_times_.empty()) return;
   untried_sources_.clear();
   failed_sources_.clear();
   authentication_failure_ = {};
   calls_.clear();
   first_map_request_times_.clear();
   unanswered_count_ = 0;
-  context.state.seeds.StartLookups(kMaxSeedLookupAge);
   FetchMap(context);
 }
 
