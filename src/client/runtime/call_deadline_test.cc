@@ -117,6 +117,26 @@ TEST_F(ShortDeadlineTest, ClientLearnsThatItsSilentMembersHaveLeft) {
   EXPECT_TRUE(ReadUntilSuccess());
 }
 
+TEST_F(CallDeadlineTest, SmallGetPassesLargeOnesWithoutAnOverload) {
+  StoreValue(kLargeSize);
+  SimulatedClient& client = AddWarmClient({.fixed_window_bytes = 256 * kKiB});
+  client.process.SetLink({.bytes_per_second = 100 * kMiB});
+  ClientContext context = client.GetContext();
+  context.deadline = context.environment.GetTime() + 10s;
+  std::array<std::string, 3> buffers;
+  std::list<GetOperation> gets;
+  std::vector<std::string> finished_keys;
+  for (const char* key : {kKey, kKey, "first"}) {
+    ReadOptions options = MakeGetOptions(buffers[gets.size()]);
+    gets.emplace_back(context, key, std::move(options)).Start([&, key](const auto&) {
+      finished_keys.emplace_back(key);
+    });
+    network_.RunFor(5ms);
+  }
+  EXPECT_TRUE(network_.RunUntil([&] { return finished_keys.size() == gets.size(); }));
+  EXPECT_THAT(finished_keys, testing::ElementsAre("first", kKey, kKey));
+}
+
 TEST(ComputeDeadlineTest, Saturates) {
   EXPECT_EQ(ComputeDeadline(TimePoint(1s), Duration::max()), TimePoint::max());
 }
@@ -202,6 +222,7 @@ TEST_P(OverloadTest, GoodputStaysNearCapacity) {
   OfferLoad(3 * kDeadline, 2 * capacity);
   const double goodput = static_cast<double>(useful_bytes_) / ToSeconds(3 * kDeadline) / capacity;
   // About 0.9. Gets reach 0.67 if every call starts at once.
+  RecordProperty("goodput", std::to_string(goodput));
   EXPECT_GT(goodput, 0.8);
   network_.RunFor(kDeadline + 1ms);
   EXPECT_TRUE(calls_.empty());

@@ -13,7 +13,6 @@ constexpr Duration kCpuTimePerCall = 200us;
 constexpr Duration kStallTimeout = 10ms;
 // By Little's law, an admitted call then takes this fraction of its deadline on average.
 constexpr int kDeadlineDivisor = 8;
-constexpr size_t kMinDeadlineCapacity = 4;
 
 }  // namespace
 
@@ -47,6 +46,12 @@ AdmissionQueue::TicketMap& AdmissionQueue::Ticket::GetWaitingTickets() {
 }
 
 AdmissionQueue::Ticket::~Ticket() {
+  if (deadline_ != TimePoint::max()) {
+    const TimePoint now = queue_.environment_.GetTime();
+    const Duration limit = kDeadlineDivisor * queue_.deadline_window_;
+    if (deadline_ - now < limit / 2)
+      queue_.overload_end_time_ = now + std::min(limit, TimePoint::max() - now);
+  }
   if (!is_admitted_) {
     GetWaitingTickets().erase(position_);
     return;
@@ -71,7 +76,8 @@ double AdmissionQueue::GetRecentCallCount() const {
 }
 
 bool AdmissionQueue::IsWithinDeadlineCapacity() const {
-  return admitted_count_ < kMinDeadlineCapacity + static_cast<size_t>(GetRecentCallCount());
+  return environment_.GetTime() >= overload_end_time_ ||
+         admitted_count_ <= static_cast<size_t>(GetRecentCallCount());
 }
 
 AdmissionQueue::TicketMap* AdmissionQueue::ChooseNextTickets() {
@@ -82,7 +88,7 @@ AdmissionQueue::TicketMap* AdmissionQueue::ChooseNextTickets() {
                                 !batch_tickets_.empty();
   if (!single_tickets_.empty() && !is_batch_starved) return &single_tickets_;
   if (!deadline_tickets_.empty() && !is_batch_starved &&
-      (IsWithinDeadlineCapacity() || extra_deadline_call_count_ > 0))
+      (IsWithinDeadlineCapacity() || may_exceed_deadline_capacity_))
     return &deadline_tickets_;
   const size_t batch_capacity = kMinBatchCapacity + added_batch_capacity_ +
                                 link_.GetWindow().GetRoundTripTime() / kCpuTimePerCall;
@@ -97,12 +103,12 @@ void AdmissionQueue::ScheduleAdmission() {
 }
 
 void AdmissionQueue::AdmitTickets() {
-  extra_deadline_call_count_ = link_.HasBacklog() ? 0 : kMinDeadlineCapacity;
+  may_exceed_deadline_capacity_ = !link_.HasBacklog();
   while (TicketMap* tickets = ChooseNextTickets()) {
     const auto entry = tickets->extract(tickets->begin());
     Ticket& ticket = *entry.mapped();
     if (tickets == &deadline_tickets_) {
-      if (extra_deadline_call_count_ > 0) --extra_deadline_call_count_;
+      may_exceed_deadline_capacity_ = false;
     } else {
       round_ = std::max(round_, entry.key());
     }

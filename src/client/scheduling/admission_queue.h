@@ -14,9 +14,10 @@ namespace stripecache {
 // A batch runs only as many calls as keep the link busy, because the first requests of all of them
 // would occupy the loop for many milliseconds.
 //
-// While the link has a backlog, only as many single calls with a deadline run as have recently
-// ended in an eighth of it. The others wait, newest first, so those that expire have cost the nodes
-// nothing. See journal/deadlines.md.
+// A call that has needed over half of its deadline shows an overload. While the link then has a
+// backlog, only as many single calls with a deadline run as have ended in the last eighth of it.
+// The others wait, newest first, so those that expire have cost the nodes nothing. See
+// journal/deadlines.md.
 class AdmissionQueue {
  public:
   // A position in the queue, and after admission a share of its capacity. Destruction frees either.
@@ -74,9 +75,8 @@ class AdmissionQueue {
   Duration deadline_window_{0};
   double recent_call_count_ = 0;  // At `last_end_time_`.
   TimePoint last_end_time_;
-  size_t extra_deadline_call_count_ = 0;  // That this run of AdmitTickets may add for an idle link.
-  bool is_admission_scheduled_ = false;
-  Handle timer_;
+  TimePoint overload_end_time_;
+  bool may_exceed_deadline_capacity_ = false;  // Once in this run of AdmitTickets.
 };
 
 }  // namespace stripecache
