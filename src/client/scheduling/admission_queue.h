@@ -77,6 +77,8 @@ class AdmissionQueue {
   TimePoint last_end_time_;
   TimePoint overload_end_time_;
   bool may_exceed_deadline_capacity_ = false;  // Once in this run of AdmitTickets.
+  bool is_admission_scheduled_ = false;
+  Handle timer_;
 };
 
 }  // namespace stripecache
