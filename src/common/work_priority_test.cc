@@ -5,14 +5,18 @@
 namespace stripecache {
 namespace {
 
-TEST(WorkPriorityTest, OldWorkPassesNewWorkOfMoreThanAQuarterOfItsSize) {
+TEST(WorkPriorityTest, OldWorkPassesNewWorkOfMoreThanASixthOfItsSize) {
   const uint64_t priority = ComputeWorkPriority(64 * kMiB, kGiB);
-  EXPECT_LT(priority, ComputeWorkPriority(17 * kMiB, 0));
-  EXPECT_GT(priority, ComputeWorkPriority(15 * kMiB, 0));
+  EXPECT_LT(priority, ComputeWorkPriority(11 * kMiB, 0));
+  EXPECT_GT(priority, ComputeWorkPriority(10 * kMiB + 512 * kKiB, 0));
 }
 
-TEST(WorkPriorityTest, WorkOfUpTo8MiBIsServedStrictlyBySize) {
-  EXPECT_GT(ComputeWorkPriority(9 * kMiB, kGiB), ComputeWorkPriority(8 * kMiB, 0));
+TEST(WorkPriorityTest, ShortWaitKeepsTheOrderBySize) {
+  EXPECT_GT(ComputeWorkPriority(44 * kMiB, 32 * kMiB), ComputeWorkPriority(40 * kMiB, 0));
+}
+
+TEST(WorkPriorityTest, WorkOfUpTo10MiBIsServedStrictlyBySize) {
+  EXPECT_GT(ComputeWorkPriority(11 * kMiB, kGiB), ComputeWorkPriority(10 * kMiB, 0));
   EXPECT_GT(ComputeWorkPriority(2 * kMiB, kGiB), ComputeWorkPriority(kMiB, 0));
 }
 
