@@ -22,6 +22,7 @@ struct Options : LocalCheckOptions {
   bool signals_all_nodes = false;
   int rack_count = 2;
   bool pauses_nodes = false;
+  bool kills_nodes = false;
   std::string output_path;
   bool awaits_redundancy = false;
   std::vector<std::string> history_paths;
@@ -145,6 +146,7 @@ void AddCommands(Command& program, Options& options) {
     LocalClusterOptions& cluster = options.cluster;
     command.AddOption("--nodes", &cluster.node_count, "Number of nodes");
     command.AddOption("--racks", &cluster.rack_count, "Number of racks");
+    command.AddOption("--zones", &cluster.zone_count, "Number of zones");
     command.AddOption("--groups", &cluster.group_count, "Number of placement groups");
     command.AddSizeOption("--memory", &cluster.memory_bytes, "Memory limit of each node");
     command.AddOption("--scale-divisor", &cluster.scale_divisor,
@@ -172,6 +174,10 @@ void AddCommands(Command& program, Options& options) {
   outage.AddFlag("--pause", &options.pauses_nodes, "Pause their nodes instead of isolating them");
   outage.SetAction(
       [&] { return CheckRackOutage(options, options.rack_count, options.pauses_nodes); });
+
+  Command zone = add_local_command("zone", "Cut off two zones in turn, each for --duration");
+  zone.AddFlag("--kill", &options.kills_nodes, "Kill their nodes instead of isolating them");
+  zone.SetAction([&] { return CheckZoneOutages(options, options.kills_nodes); });
 
   add_local_command("stop", "Send SIGTERM to half of the nodes of a local cluster").SetAction([&] {
     // The other half ends with that share of its memory in use.

@@ -190,6 +190,16 @@ Result<std::vector<KeyNodes>> WaitForStableHolders(Workload& workload) {
   }
 }
 
+Status WaitForZoneTolerance(const Workload& workload) {
+  for (const Duration deadline = workload.GetTime() + 10min; workload.GetTime() < deadline;
+       std::this_thread::sleep_for(500ms)) {
+    ASSIGN_OR_RETURN(const ClusterObservation observation, workload.ObserveAllNodes());
+    const ClusterReport report = BuildClusterReport(observation);
+    if (report.IsHealthy() && report.tolerance.survived->zone_count > 0) return {};
+  }
+  return {StatusCode::kUnavailable, "the cluster survives no zone after 10 minutes"};
+}
+
 std::vector<LocalNode> SelectRacks(std::vector<LocalNode> nodes, int rack_count, uint64_t seed) {
   std::set<std::string> racks;
   for (const LocalNode& node : nodes) racks.insert(node.rack);
@@ -315,6 +325,34 @@ Status CheckRackOutage(const LocalCheckOptions& options, int rack_count, bool pa
     return {};
   }));
   return FinishRun(run, outage);
+}
+
+Status CheckZoneOutages(LocalCheckOptions options, bool kills_nodes) {
+  if (options.cluster.zone_count == 0) options.cluster.zone_count = 3;
+  LocalRun run;
+  RETURN_IF_ERROR(StartRun(options, run));
+  Workload& workload = *run.workload;
+  RecordAbsentNodes(run, run.description.nodes.size() / options.cluster.zone_count);
+  RETURN_IF_ERROR(WaitForZoneTolerance(workload));
+  for (const std::string_view zone : {"zone-0", "zone-1"}) {
+    std::vector<LocalNode> nodes = run.description.nodes;
+    std::erase_if(nodes, [&](const LocalNode& node) { return node.zone != zone; });
+    RETURN_IF_ERROR(RunUnderLoad(workload, [&] {
+      std::this_thread::sleep_for(1s);
+      return InjectNodeFaults(*run.cluster, kills_nodes ? Fault::kKill : Fault::kIsolate, nodes);
+    }));
+    workload.GetAllKeys();
+    RETURN_IF_ERROR(RunUnderLoad(workload, [&]() -> Status {
+      RETURN_IF_ERROR(
+          InjectNodeFaults(*run.cluster, kills_nodes ? Fault::kRestart : Fault::kHeal, nodes));
+      const Duration heal_time = workload.GetTime();
+      RETURN_IF_ERROR(WaitForZoneTolerance(workload));
+      fmt::print("zone tolerance returned after {:.1f} s\n",
+                 ToSeconds(workload.GetTime() - heal_time));
+      return {};
+    }));
+  }
+  return FinishRun(run);
 }
 
 Status CheckMassStop(const LocalCheckOptions& options) {

@@ -686,6 +686,42 @@ MUTATIONS = [
         "task.IsCopy() && HasAbsentPeer(context_) && MayFitWithoutEviction(group, task)",
     ),
     Mutation(
+        "permutation-ignores-zones",
+        "src/placement/key_placement.cc",
+        "if (!zones.IsEnabled()) return order;",
+        "if (slot_count > 0) return order;",
+    ),
+    Mutation(
+        "spare-ignores-zones",
+        "src/client/write/stripe_writer.cc",
+        "if (upload_.zone_chunk_limit == kMaxChunkCount) return;",
+        "if (upload_.zone_chunk_limit > 0) return;",
+    ),
+    Mutation(
+        "planner-ignores-zones",
+        "src/placement/slot_planner.cc",
+        "return input_.zone_policy.slot_limit > 0;",
+        "return false;",
+    ),
+    Mutation(
+        "lost-zone-gives-up-slots",
+        "src/controller/zone_tracker.cc",
+        "DetectOutages(zones, now);",
+        "std::ignore = now;",
+    ),
+    Mutation(
+        "survivors-rebuild-whole-zone",
+        "src/node/maintenance/stripe_plan.cc",
+        "(placed_indexes | plan.reachable_indexes).count() > stripe.data_chunk_count",
+        "false",
+    ),
+    Mutation(
+        "chunks-stay-after-zone-returns",
+        "src/node/maintenance/stripe_plan.cc",
+        "plan.depends_on_zone || keeps_zone_limit(index, index)",
+        "!plan.depends_on_zone && keeps_zone_limit(index, index)",
+    ),
+    Mutation(
         "host-cache-before-certification",
         "src/client/read/read_operation.cc",
         "if (!quorum_->IsCertified() ||",
