@@ -22,6 +22,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Partial failures](partial-failures.md)
 - [Absent nodes](absent-nodes.md)
 - [The rack limit and capacity](rack-limit.md)
+- [Surviving the loss of a zone](zones.md)
 - [Map distribution](map-distribution.md)
 - [SIGTERM of many nodes](mass-stop.md)
 - [Splitting `NodeRegistry`](node-registry-split.md)

@@ -28,7 +28,19 @@ ZoneSizes ZoneTracker::SumZones(absl::FunctionRef<bool(const RegisteredNode&)> i
 }
 
 Result<ZonePolicy> ZoneTracker::ChoosePolicy(const ZoneSizes& zones) const {
-  return ChooseZonePolicy(zones, parameters_, options_.max_slot_count);
+  ASSIGN_OR_RETURN(const ZonePolicy policy,
+                   ChooseZonePolicy(zones, parameters_, options_.max_slot_count));
+  size_t node_count = 0;
+  for (const auto& [name, size] : zones) node_count += size.node_count;
+  for (const RegisteredNode& node : registry_.GetNodes()) {
+    const size_t chunk_count = node.IsReachable() ? node.last_report.max_stripe_chunk_count : 0;
+    if (std::min(chunk_count, node_count) > policy.slot_count) {
+      return MakeError(StatusCode::kRefused,
+                       "the zones allow {} slots in a group, but stored stripes have {} chunks",
+                       policy.slot_count, chunk_count);
+    }
+  }
+  return policy;
 }
 
 Status ZoneTracker::EnableZones() {

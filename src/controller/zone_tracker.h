@@ -45,6 +45,7 @@ class ZoneTracker {
   bool IsExpected(const RegisteredNode& node) const;
   // Sums the expected nodes that satisfy `is_counted`.
   ZoneSizes SumZones(absl::FunctionRef<bool(const RegisteredNode&)> is_counted) const;
+  // Also fails if the zones alone would make the groups too small for the stored stripes.
   Result<ZonePolicy> ChoosePolicy(const ZoneSizes& zones) const;
   void DetectOutages(const ZoneSizes& expected_zones, TimePoint now);
 

@@ -81,6 +81,9 @@ void AddRedundancyMetrics(const RedundancySummary& redundancy, MetricsSnapshot& 
                     redundancy.degraded_object_count);
   snapshot.AddGauge("lost_objects", "Objects that are unreadable unless a dead node returns",
                     redundancy.lost_object_count);
+  snapshot.AddGauge("zone_dependent_objects",
+                    "Objects that the loss of one more zone would make unreadable",
+                    redundancy.zone_dependent_object_count);
   if (redundancy.min_redundancy) {
     snapshot.AddGauge("min_redundancy", "The lowest count of reachable chunks beyond k",
                       *redundancy.min_redundancy);

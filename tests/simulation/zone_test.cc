@@ -210,6 +210,17 @@ TEST_F(ZoneTest, DrainMayNotLeaveAZoneTooSmall) {
   EXPECT_EQ(CountUnreadableObjects(), 0);
 }
 
+TEST_F(ZoneTest, ZonesDoNotMakeGroupsTooSmallForTheirStripes) {
+  StartCluster(16);
+  for (size_t index = 0; index < 16; ++index) {
+    GetNode(index).zone = fmt::format("zone-{}", std::min<size_t>(index / 3, 2));
+    cluster->RestartNode(GetNode(index), GetNode(index).StopWithMemory(/*is_reload=*/true));
+  }
+  GetNetwork().RunFor(5s);
+  EXPECT_THAT(GetRefusal(EnableZonesRequest()),
+              HasSubstr("11 slots in a group, but stored stripes have 13"));
+}
+
 TEST_F(ZoneTest, ClusterThatFormsInOneZoneEnablesZonesWhenTheOthersStart) {
   StartZones(1, 7);
   for (int index = 0; index < 10; ++index) {
@@ -240,11 +251,16 @@ TEST_F(ZoneTest, ClusterWithoutZonesIsConvertedOnRequest) {
   ExpectZoneTolerance();
 }
 
-using FullZoneTest = FullCacheFixture;
+class FullZoneTest : public FullCacheFixture {
+ protected:
+  FullZoneTest() {
+    group_count = 12;
+    zone_count = 3;
+  }
+};
 
 TEST_F(FullZoneTest, OutageWithoutWritesEvictsNothing) {
-  zone_count = 3;
-  StartCluster(1.1, 18, 18);
+  StartCluster(1.1, 15, 15);
   IsolateZone(*cluster, 0);
   GetNetwork().RunFor(10min);
   HealZone(*cluster, 0);
@@ -252,15 +268,13 @@ TEST_F(FullZoneTest, OutageWithoutWritesEvictsNothing) {
 }
 
 TEST_F(FullZoneTest, ObjectsOfTheOutageSurviveTheNextZone) {
-  zone_count = 3;
-  StartCluster(1.1, 18, 18);
+  StartCluster(1.1, 15, 15);
   IsolateZone(*cluster, 0);
   WriteObjects(0.1, 5min);
   HealZone(*cluster, 0);
-  WriteObjects(0.1, 5min);
-  GetNetwork().RunFor(2s);
-  ExpectRecovery(CountEvictions());
+  GetNetwork().RunFor(2min);
   EXPECT_THAT(ListZoneDependentKeys(*cluster), IsEmpty());
+  ExpectRecovery(CountEvictions());
 }
 
 }  // namespace

@@ -205,7 +205,9 @@ Status StartDaemons(const ClusterDirectory& directory, ClusterDescription& descr
   description.address = JoinControllerAddresses(description);
   const int seed_count = std::min(kMaxSeedNodeCount, options.node_count);
   for (int seed = 0; seed < seed_count; ++seed) {
-    description.address += "," + description.nodes[seed * options.node_count / seed_count].address;
+    // An even stride could select the nodes of only one zone.
+    const int index = options.zone_count > 0 ? seed : seed * options.node_count / seed_count;
+    description.address += "," + description.nodes[index].address;
   }
   if (options.has_gateway) {
     description.gateway = {"gateway", TakeAddress(options.controller_host, ports)};
