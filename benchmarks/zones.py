@@ -17,7 +17,7 @@ Figures = dict[str, Any]
 
 SCALE_DIVISOR = 256
 FAULT_DELAY_SECONDS = 5
-RECOVERY_ACTIONS = {"isolate": "heal", "kill": "restart", "pause": "resume"}
+RECOVERY_ACTIONS = {"isolate": "heal", "kill": "restart"}
 
 
 def inject_zone_fault(cluster: Cluster, zone: str, action: str) -> None:
@@ -30,17 +30,22 @@ def inject_zone_fault(cluster: Cluster, zone: str, action: str) -> None:
         list(pool.map(inject_node_fault, nodes))
 
 
-def run_load(cluster: Cluster, options: argparse.Namespace, *arguments: str) -> Figures:
+def run_load(
+    cluster: Cluster, options: argparse.Namespace, seconds: int, *arguments: str
+) -> Figures:
     report = cluster.run_bench(
         f"--logical-bytes={options.logical_mb}MB",
         f"--min-size={2**20 // SCALE_DIVISOR}",
         f"--max-size={64 * 2**20 // SCALE_DIVISOR}",
         f"--rate={options.rate}",
-        f"--duration={options.seconds}s",
+        f"--duration={seconds}s",
         *arguments,
     )
-    names = ("count", "misses", "wrong", "errors", "p99_ms", "worst_window_p99_ms")
-    figures = {call: {name: report[call].get(name) for name in names} for call in ("get", "set")}
+    names = ("count", "misses", "wrong", "errors", "p99_ms")
+    figures = {
+        call: {name: report[call][name] for name in names if name in report[call]}
+        for call in ("get", "set")
+    }
     return figures | {"get_p99_by_second": [round(w["p99_ms"]) for w in report["get"]["windows"]]}
 
 
@@ -52,10 +57,11 @@ def measure_fault(action: str, options: argparse.Namespace) -> Figures:
         f"--scale-divisor={SCALE_DIVISOR}",
         "--network-delay=500us",
     ) as cluster:
-        figures = {"no_fault": run_load(cluster, options, *options.bench_argument)}
+        pauses = f"--paused-fraction={options.paused_fraction}"
+        figures = {"no_fault": run_load(cluster, options, options.seconds // 3, pauses)}
         timer = threading.Timer(FAULT_DELAY_SECONDS, inject_zone_fault, (cluster, "zone-0", action))
         timer.start()
-        figures["fault"] = run_load(cluster, options, "--skip-preload", *options.bench_argument)
+        figures["fault"] = run_load(cluster, options, options.seconds, "--skip-preload", pauses)
         timer.join()
         heal_time = time.monotonic()
         inject_zone_fault(cluster, "zone-0", RECOVERY_ACTIONS[action])
@@ -66,7 +72,7 @@ def measure_fault(action: str, options: argparse.Namespace) -> Figures:
         wait_until(survives_zone)
         recovery_seconds = round(time.monotonic() - heal_time, 1)
         inject_zone_fault(cluster, "zone-1", "kill")
-        figures["next_zone"] = run_load(cluster, options, "--skip-preload")
+        figures["next_zone"] = run_load(cluster, options, 3, "--skip-preload")
         return figures | {"seconds_until_zone_tolerance": recovery_seconds}
 
 
@@ -78,8 +84,8 @@ def main() -> None:
     parser.add_argument("--memory-mb", type=int, default=128, help="of each node")
     parser.add_argument("--logical-mb", type=int, default=500)
     parser.add_argument("--rate", type=int, default=1000, help="gets per second")
-    parser.add_argument("--seconds", type=int, default=30, help="of each phase")
-    parser.add_argument("--bench-argument", action="append", default=[])
+    parser.add_argument("--seconds", type=int, default=30, help="of the phase with the fault")
+    parser.add_argument("--paused-fraction", type=float, default=0, help="as in `bench`")
     options = parser.parse_args()
     for action in options.faults:
         print(json.dumps({"fault_action": action} | measure_fault(action, options)), flush=True)
