@@ -20,33 +20,32 @@ from runner import Cluster, format_median_and_worst, format_table, start_cluster
 
 import stripecache
 
-FILE_COUNT = 100
 DIRECTORY_COUNT = 20
 # The number of names that the call must return, and the call.
 Query = tuple[int, Callable[[Any], list[str]]]
 
 
-def fill_cluster(client: stripecache.Client, other_key_count: int) -> None:
+def fill_cluster(client: stripecache.Client, other_key_count: int, file_count: int) -> None:
     job_id = uuid.uuid4()
     keys = itertools.chain(
         (f"other/{index % DIRECTORY_COUNT}/{index}" for index in range(other_key_count)),
-        (f"sales/part-{index}.parquet" for index in range(FILE_COUNT)),
-        (f"spark/part-{index:05}-{job_id}-c000.snappy.parquet" for index in range(FILE_COUNT)),
+        (f"sales/part-{index}.parquet" for index in range(file_count)),
+        (f"spark/part-{index:05}-{job_id}-c000.snappy.parquet" for index in range(file_count)),
     )
     while batch := dict.fromkeys(itertools.islice(keys, 500), b""):
         client.set_many(batch)
 
 
-def make_queries(other_key_count: int) -> dict[str, Query]:
+def make_queries(other_key_count: int, file_count: int) -> dict[str, Query]:
     def list_entries(prefix: str) -> Query:
         """As the file system does, with sizes and lost files."""
-        return FILE_COUNT, lambda client: client._get_native().list_entries(prefix.encode())[0]
+        return file_count, lambda client: client._get_native().list_entries(prefix.encode())[0]
 
     queries: dict[str, Query] = {
         "no match": (0, lambda client: client.list_keys("absent/")),
-        "100 keys": (FILE_COUNT, lambda client: client.list_keys("sales/")),
-        "100 files": list_entries("sales/"),
-        "100 files with long names": list_entries("spark/"),
+        "keys": (file_count, lambda client: client.list_keys("sales/")),
+        "files": list_entries("sales/"),
+        "files with long names": list_entries("spark/"),
         "all other keys": (other_key_count, lambda client: client.list_keys("other/")),
     }
     if hasattr(stripecache.Client, "list_page"):
@@ -93,7 +92,7 @@ def print_costs(cluster: Cluster, options: argparse.Namespace, descriptor_limit:
     client = stripecache.Client(cluster.address, timeout=120)
     client.list_keys("absent/")
     rows = []
-    for name, query in make_queries(options.keys).items():
+    for name, query in make_queries(options.keys, options.files).items():
         if not options.only or name in options.only:
             rounds = [measure_query(client, pids, query, 2) for _ in range(options.rounds)]
             rows.append([name, *map(format_median_and_worst, zip(*rounds, strict=True))])
@@ -146,6 +145,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=200)
     parser.add_argument("--groups", type=int, default=1024)
     parser.add_argument("--keys", type=int, default=100_000, help="other keys in the cluster")
+    parser.add_argument("--files", type=int, default=100, help="in each listed directory")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--only", nargs="+", help="the names of the rows to measure")
     parser.add_argument("--descriptors", type=int, nargs="+", default=[8192], help="ulimit -n")
@@ -155,7 +155,7 @@ def main() -> None:
     arguments = f"--nodes={options.nodes}", f"--groups={options.groups}", "--memory=64MB"
     with start_cluster(*arguments) as cluster:
         with stripecache.Client(cluster.address, timeout=120) as client:
-            fill_cluster(client, options.keys)
+            fill_cluster(client, options.keys, options.files)
         time.sleep(15)  # The checkpoints after the writes would count as listings.
         for descriptor_limit in options.descriptors:
             process = multiprocessing.Process(

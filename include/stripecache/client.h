@@ -37,7 +37,7 @@ struct ClientOptions {
   std::chrono::nanoseconds timeout = std::chrono::seconds(10);
   // Polled on the calling thread every 50 ms while a call waits. True ends it with kInterrupted.
   std::function<bool()> is_interrupted;
-  // Limit on open connections. 0 selects half of the file descriptor limit.
+  // Limit on open connections. With 0 there is none, and they use at most half of the descriptors.
   size_t max_connection_count = 0;
   // Comma-separated name=value overrides for benchmarks, such as "share_transfers=0". The names are
   // listed in docs/client.md.

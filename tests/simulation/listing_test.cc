@@ -357,6 +357,22 @@ TEST_F(ListingTest, IsSettledUnlessItSeesAWriteThatBeganLater) {
   }
 }
 
+TEST_F(ListingTest, IsNotSettledAfterAWriteDuringItsWaitForTheMap) {
+  StartCluster(16, /*group_count=*/8);
+  WriteKey("table/old");
+  GetNetwork().SetMessageFilter([](const SentMessage& message) {
+    return MessageFault{.is_held = message.IsRequest<GetMapRequest>()};
+  });
+  EntryListOperation operation(cluster->AddClient().GetContext(), {"table/", ListScope::kEntries});
+  operation.Start();
+  WriteKey("table/new");
+  GetNetwork().RunFor(100ms);
+  GetNetwork().SetMessageFilter([](const SentMessage&) { return MessageFault(); });
+  GetNetwork().ReleaseHeldMessages();
+  ASSERT_TRUE(GetNetwork().RunUntil([&] { return operation.IsDone(); }));
+  EXPECT_FALSE(operation.TakeOutcome()->is_settled);
+}
+
 TEST_F(ListingTest, PrefixDeleteAsksEveryMemberTwice) {
   StartCluster(30, /*group_count=*/64);
   for (int index = 0; index < 100; ++index) WriteKey(fmt::format("table/{}", index));

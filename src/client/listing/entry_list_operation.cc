@@ -52,7 +52,7 @@ void EntryListOperation::StartRequests() {
                        ? 1
                        : std::min<uint64_t>(options_.limit.value_or(UINT32_MAX), UINT32_MAX) + 1,
       .stops_at_any_entry = options_.stops_at_any_entry,
-      .listing_start_time = environment_.GetTime()};
+      .listing_start_time = start_time_};
   if (options_.scope == ListScope::kOneEntry) {
     page_options_.first_group = GetGroupIndex(options_.prefix, parameters_.group_count);
     page_options_.end_group = page_options_.first_group + 1;

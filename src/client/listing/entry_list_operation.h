@@ -30,6 +30,7 @@ class EntryListOperation final : public Operation<Result<Listing>> {
   void HandlePage(PageMerger& merger);
 
   const ListOptions options_;
+  const TimePoint start_time_ = environment_.GetTime();  // Before any wait for the map.
   PageCall::Options page_options_;
   Listing listing_;
   std::unique_ptr<PageCall> page_call_;
