@@ -28,8 +28,7 @@ AdmissionQueue::Ticket::Ticket(AdmissionQueue& queue, uint32_t batch_index,
   if (deadline_ != TimePoint::max()) {
     queue.deadline_window_ =
         std::max<Duration>((deadline - queue.environment_.GetTime()) / kDeadlineDivisor, 1us);
-    is_admitted_ &= (queue.deadline_tickets_.empty() && !queue.link_.HasBacklog()) ||
-                    queue.IsWithinDeadlineCapacity();
+    is_admitted_ &= queue.IsWithinDeadlineCapacity();
     order = (TimePoint::max() - deadline).count();
   }
   if (is_admitted_) {
@@ -103,7 +102,11 @@ void AdmissionQueue::ScheduleAdmission() {
 }
 
 void AdmissionQueue::AdmitTickets() {
-  may_exceed_deadline_capacity_ = !link_.HasBacklog();
+  // A large window has no backlog while the requests wait in the nodes.
+  may_exceed_deadline_capacity_ =
+      !deadline_tickets_.empty() && !link_.HasBacklog() &&
+      (link_.GetOutstandingBytes() == 0 ||
+       admitted_count_ <= static_cast<size_t>(2 * GetRecentCallCount()) + 1);
   while (TicketMap* tickets = ChooseNextTickets()) {
     const auto entry = tickets->extract(tickets->begin());
     Ticket& ticket = *entry.mapped();
