@@ -73,6 +73,21 @@ On an emulated 10 Gbit/s link and 8 cores, three followers of a 64 MiB value fin
 fetcher that finds its claim taken now makes that version's claims four times longer, up to 160 ms. A killed one never does. That left 6 takeovers and 1.16 to 1.37 values. Those 64 copies
 still take 210 ms, which is the time that 8 cores need to clear and fill 4 GiB. Mapped results take 76 to 84 ms, or 124 ms in a round with a false takeover, against 58 ms alone.
 
+### A host that lacks cores
+
+That rule learns for each version anew, and only after a takeover. Now every fetcher also publishes how late its renewals run, and all claims of the host last eight times
+the longest delay of the last 5 s. A delay above 150 ms is a pause and does not count, so a stopped process still costs the others 10 ms on a host with free cores.
+
+Eight Python processes got twelve new values of 64 MiB at once, over loopback, on 8 cores with 32 busy loops. These are three alternating runs:
+
+| claims | copies received, mean | of the first value | last to finish, median in ms |
+| --- | --- | --- | --- |
+| by version | 2.51, 2.39, 2.46 | 3.9, 1.0, 2.9 | 152, 138, 130 |
+| also by the host's delay (chosen) | 1.26, 1.46, 1.25 | 2.9, 3.7, 2.8 | 151, 133, 129 |
+
+The first value remains, because no fetcher has run late yet. The fetcher's state in `/proc` would tell a runnable process from a stopped one at once, but a frozen
+cgroup looks like any sleep, and each follower would read a file for each thread. It was not built.
+
 ## Admission
 
 Admitting on the second read never copies data that is read once, but a value that is read twice gains nothing. Admitting everything costs such data 5 to 11 ms of CPU for each 64 MiB.

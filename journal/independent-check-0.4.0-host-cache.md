@@ -57,5 +57,5 @@ Not checked: a real cgroup limit, network partitions, more than m failed holders
 | --- | --- |
 | After an overwrite, simultaneous gets of a 64 MB key received 2 to 4 copies with 8 processes, and 4 to 9 with 64. | Fixed: 1.00 copies in 8 of 8 rounds with 8 processes |
 | Workers that call `setuid` without `exec` each had a cache of their own. | Fixed. Their socket gives another user no descriptor |
-| On a host that lacks cores, a running fetcher looks paused. Over loopback, 64 processes on 8 cores received 1.0 to 2.4 copies, and 8 processes at a load average of 120 up to 3.8. | Open. It is the cost of a takeover after 10 ms |
+| On a host that lacks cores, a running fetcher looks paused. Over loopback, 64 processes on 8 cores received 1.0 to 2.4 copies, and 8 processes at a load average of 120 up to 3.8. | [Reduced](host-cache.md#a-host-that-lacks-cores) to 1.3 copies on average |
 | At the very limit, a get can fail that would succeed without the cache: with 10 free descriptors, or 20 MB of addresses. With at most 40 free mappings, a process can abort in glibc or hang, also without the cache. | [Fixed for descriptors](connection-limit.md#a-process-with-ten-free-descriptors). The cache is not the cause for addresses |

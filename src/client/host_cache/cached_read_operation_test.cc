@@ -174,6 +174,25 @@ TEST_P(SharedTransferTest, FollowerContinuesTheTransferOfAPausedFetcher) {
   EXPECT_LT(GetLinkBytes(), stored_bytes_ * 3 / 2);
 }
 
+TEST_P(SharedTransferTest, FetcherKeepsItsClaimOnAHostWhoseProcessesHaveRunLate) {
+  const auto stall_process = [this](SimulatedClient& client, Duration duration) {
+    network_.RunFor(transfer_time_ / 4);
+    client.process.Pause();
+    network_.RunFor(duration);
+    client.process.Resume();
+  };
+  const std::string other_value = StoreKey("other");
+  const Get& other_get = StartGet(third_, Destination::kCallerBuffer, "other");
+  stall_process(third_, 2 * kClaimDuration);
+  ASSERT_EQ(FinishGet(other_get, other_value), "hit");
+
+  StartSharedGet(process_);
+  const Get& follower = StartSharedGet(second_);
+  stall_process(process_, 5 * kClaimDuration);
+  EXPECT_EQ(FinishGet(follower, value_), "hit");
+  EXPECT_EQ(GetCounter("takeover"), 0);
+}
+
 TEST_P(SharedTransferTest, GetsThatAreEachCancelledTooEarlyCompleteTheValueTogether) {
   StartSharedGet(process_);
   StartSharedGet(process_);

@@ -68,6 +68,9 @@ struct HostCacheTables {
   std::atomic<uint64_t> end_unit_index;  // No unit from here on has been used.
   std::atomic<TimePoint> sweep_time;
   std::atomic<TimePoint> fill_time;  // When a get last created an entry that no other was awaiting.
+  // The longest recent delay of a claim's renewal, and when it ended.
+  std::atomic<Duration> renewal_delay;
+  std::atomic<TimePoint> renewal_delay_time;
 };
 
 struct UnitHeader {

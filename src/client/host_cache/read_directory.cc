@@ -16,6 +16,9 @@ constexpr uint32_t kRateScale = 65536;
 constexpr uint32_t kRateWindow = 64;
 // Filling an entry takes about this share of the time of a transfer at 10 Gbit/s.
 constexpr uint32_t kMinAdmittedRate = kRateScale / 16;
+// A longer delay is a pause, which says nothing about the host's other processes.
+constexpr Duration kMaxRenewalDelay = 150ms;
+constexpr Duration kRenewalDelayLifetime = 5s;
 
 template <typename Slots>
 auto GetBucket(Slots& slots, uint64_t hash) {
@@ -121,6 +124,18 @@ void ReadDirectory::RecordRead(VersionSlot& version, const VersionSlot* previous
     // Concurrent gets share the transfer without a prediction.
     GetReuseRate(version) += kRateScale / kRateWindow;
   }
+}
+
+void ReadDirectory::RecordRenewalDelay(Duration delay, TimePoint now) {
+  if (delay <= GetRenewalDelay(now) || delay > kMaxRenewalDelay) return;
+  tables_.renewal_delay = delay;
+  tables_.renewal_delay_time = now;
+}
+
+Duration ReadDirectory::GetRenewalDelay(TimePoint now) const {
+  const TimePoint time = tables_.renewal_delay_time;
+  if (time < now - kRenewalDelayLifetime || time > now + kRenewalDelayLifetime) return 0s;
+  return std::clamp<Duration>(tables_.renewal_delay, 0s, kMaxRenewalDelay);
 }
 
 bool ReadDirectory::IsReuseLikely(const VersionSlot& version) const {

@@ -56,6 +56,11 @@ class ReadDirectory {
   // Returns whether `version` has been read before, or enough similar ones were read again.
   bool IsReuseLikely(const VersionSlot& version) const;
 
+  // Records that a fetcher has run `delay` later than it was due to renew its claim.
+  void RecordRenewalDelay(Duration delay, TimePoint now);
+  // Returns the longest recent one of the host, which is long if the host lacks cores.
+  Duration GetRenewalDelay(TimePoint now) const;
+
  private:
   std::atomic<uint32_t>& GetReuseRate(const VersionSlot& version) const {
     return tables_.reuse_rates[version.class_index % tables_.reuse_rates.size()];

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "net/auth/token_keys.h"
 
@@ -10,6 +11,8 @@ namespace {
 
 // No stamp shows a memory error, so an entry that stays in use is verified this often.
 constexpr Duration kVerificationInterval = 60s;
+constexpr int kClaimDurationPerRenewalDelay = 8;
+constexpr Duration kMaxClaimDuration = 16 * kClaimDuration;
 
 // A writer chooses the version and the stripe, so the hash must resist collisions.
 EntryName ComputeEntryName(ClusterId cluster_id, std::string_view key, const Record& record) {
@@ -43,9 +46,13 @@ bool SharedValue::AcquireClaim() {
   const TimePoint now = context_.environment.GetTime();
   VersionSlot& slot = GetSlot();
   // On a host that lacks cores, a running fetcher looks paused, and each takeover wastes bytes.
-  const Duration duration =
-      kClaimDuration * (1 << (2 * std::min(slot.expired_claim_count.load(), 2U)));
   const bool had_claim = claim_.IsHeld();
+  const Duration delay = now - std::exchange(renewal_time_, now) - kClaimRenewalInterval;
+  if (had_claim) cache_.directory.RecordRenewalDelay(delay, now);
+  const Duration duration =
+      std::clamp(kClaimDurationPerRenewalDelay * cache_.directory.GetRenewalDelay(now),
+                 kClaimDuration * (1 << (2 * std::min(slot.expired_claim_count.load(), 2U))),
+                 kMaxClaimDuration);
   if (!claim_.Renew(now + duration)) {
     if (had_claim) ++slot.expired_claim_count;
     if (!claim_.TryAcquire(slot.claim, now, duration)) return false;

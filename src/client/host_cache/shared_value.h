@@ -103,6 +103,7 @@ class SharedValue {
   const std::function<void()> on_idle_;
   mutable VersionSlot* slot_ = nullptr;
   Claim claim_;
+  TimePoint renewal_time_;
   bool has_failed_to_publish_ = false;
   std::optional<MutableByteSpan> destination_;
   std::vector<uint64_t> own_checksums_;  // By piece. 0 if the destination lacks it.
