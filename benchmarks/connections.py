@@ -50,7 +50,7 @@ def make_call(client: stripecache.Client, row: str) -> None:
         is_right = len(client.list_keys("sales/")) == FILE_COUNT
     else:
         size, count = OBJECT_KINDS[row]
-        is_right = len(client.get(f"{row}/{random.randrange(count)}")) == size
+        is_right = len(client.get(f"{row}/{random.randrange(count)}") or b"") == size
     if not is_right:
         raise AssertionError(f"a call of the row {row} has a wrong result")
 
