@@ -21,7 +21,7 @@ The link scheduler serves the shortest transfer first, and every new get has a p
 | --- | --- |
 | Refuse a call whose predicted end is after its deadline | Not built. It needs the size before the first request, and a rate, which the other clients change. |
 | A queue in order of arrival | Not built. Each call would start just before its deadline. |
-| **Admit as many calls as ended in the last D/n, the newest first** | Chosen. By Little's law an admitted call then takes D/n. It needs neither sizes nor rates. It applies only while the link has a backlog, so it leaves no link idle. |
+| **Admit as many calls as ended in the last D/n, the newest first** | Chosen. By Little's law an admitted call then takes D/n. It needs neither sizes nor rates. It admits more while the link has no backlog, so it leaves no link idle. |
 
 Goodput over the nodes' link rate in `OverloadTest` (simulated; 8 nodes, 4 clients, twice the capacity, D = 2 s, at least 4 calls admitted; one run of about 400 successful calls each):
 
@@ -39,9 +39,12 @@ My guess of at least 4 calls was wrong with many hosts, where four values are al
 
 A minimum of one would make a small get wait behind a large one in a healthy cluster. So the limit applies only for one deadline after a call has needed over half of its own.
 
+I also assumed that an overload always shows as a backlog. On a busy machine the window grows, the requests wait in the nodes, and every call was admitted. Without a backlog the limit is now doubled instead of lifted, unless no byte is outstanding.
+With the documented command and D = 2 s, that raised the goodput of three runs from 0.45, 0.54 and 0.70 to 0.69, 0.71 and 0.72. The two sets of runs were minutes apart, on a busy machine.
+
 ## What limits goodput now
 
-Without any deadline, the same cluster delivers 0.63 to 0.70 of its links to 4 hosts, and 0.82 to 16. Packet headers allow 0.956. The likely cause of the rest is the window, which is sized for the client's link: with N requests outstanding
+Without any deadline, the same cluster delivers 0.63 to 0.70 of its links to 4 hosts, and 0.70 to 0.82 to 16. Packet headers allow 0.956. The likely cause of the rest is the window, which is sized for the client's link: with N requests outstanding
 over 16 nodes, a closed queueing network keeps about N/(N+15) of them busy, which is 0.68 for 32.
 
 The calls of a batch after its first keep their own admission, so an overload that consists of batches can still waste transfers.
