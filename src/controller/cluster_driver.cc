@@ -294,16 +294,17 @@ void ClusterDriver::SendQueuedRequests() {
     Channel& channel = channels_[incarnation];
     if (channel.call_age) continue;
     ConfigureRequest request{{parameters_.cluster_id, incarnation, term_.GetNumber()}};
-    std::vector<GroupConfiguration>& configurations = request.groups.configurations;
-    while (!channel.queued_groups.empty() && configurations.size() < kMaxGroupsPerRequest) {
+    size_t group_count = 0;
+    while (!channel.queued_groups.empty() && group_count < kMaxGroupsPerRequest) {
       const GroupIndex group = channel.queued_groups.extract(channel.queued_groups.begin()).value();
       if (!drivers_[group].NeedsRequest(incarnation) || unsaved_reset_revisions_.contains(group))
         continue;
-      configurations.push_back(drivers_[group].GetConfiguration());
+      deltas_.AddConfiguration(drivers_[group].GetConfiguration(), request);
+      ++group_count;
       if (drivers_[group].NeedsAcceptance(incarnation)) request.groups_to_accept.push_back(group);
     }
     const RegisteredNode* node = registry_.FindNode(incarnation);
-    if (configurations.empty() || node == nullptr) {
+    if (group_count == 0 || node == nullptr) {
       channels_.erase(incarnation);
       continue;
     }
@@ -344,8 +345,11 @@ void ClusterDriver::HandleReports(IncarnationId incarnation, ConfigureReply repl
   term_.ObserveTerm(reply.promised_term);
   AdoptConfigurations(std::move(reply.newer.configurations));
   if (term_.IsPreempted()) return;
+  const RegisteredNode* node = registry_.FindNode(incarnation);
+  const bool accepts_deltas = node != nullptr && node->last_report.accepts_map_deltas;
   for (const GroupReport& report : reply.reports) {
     if (report.group >= drivers_.size()) continue;
+    if (accepts_deltas) deltas_.RecordReport(incarnation, report);
     drivers_[report.group].RecordReport(incarnation, report);
     AdvanceGroup(report.group, /*must_await_failed_members=*/true);
   }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "controller/change_scheduler.h"
+#include "controller/delta_tracker.h"
 #include "controller/group_driver.h"
 #include "controller/group_recovery.h"
 #include "controller/map_publisher.h"
@@ -90,6 +91,7 @@ class ClusterDriver {
   std::map<GroupIndex, uint64_t> unsaved_reset_revisions_;
   ChangeScheduler scheduler_;
   GroupRecovery recovery_;
+  DeltaTracker deltas_{parameters_.group_count};
   std::map<IncarnationId, Channel> channels_;
   std::vector<IncarnationId> channels_to_send_;
   // The incarnations that satisfy IsInGroup. Rebuilt by the tick after a change.

@@ -213,8 +213,10 @@ void Controller::RegisterHandlers() {
       return responder.SendError(
           {StatusCode::kNotReady, "the controller's store is of another cluster than the nodes"});
     }
-    const std::string* map = leader_ ? leader_->GetEncodedMap() : &standby_map_;
-    if (map != nullptr && !map->empty()) return responder.SendReply(request.MakeReply(*map));
+    if (!leader_ && !standby_map_.empty())
+      return responder.SendReply(request.MakeReply(standby_map_, MapVersion()));
+    if (const auto reply = leader_ ? leader_->AnswerMapRequest(request) : std::nullopt)
+      return responder.SendReply(*reply);
     responder.SendError({StatusCode::kNotReady, "the cluster has not formed"});
   });
 }

@@ -76,6 +76,10 @@ struct ControllerOptions {
   // A node receives the chunks of at most this fraction of its slots at a time.
   double rebalance_slot_fraction = 0.125;
   uint32_t max_changes_per_tick = 32;
+  // In a larger cluster, one node of this many gets the map's changes and forwards them.
+  size_t map_block_size = 64;
+  // An update with at most this many nodes and groups goes to every node directly.
+  size_t max_direct_map_change_count = 4;
 };
 
 // Fails with kInvalidArgument if `formation` is impossible, as with fewer than 2m+1 nodes.

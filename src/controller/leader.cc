@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/text.h"
+#include "controller/map_distribution.h"
 #include "placement/configuration.h"
 #include "protocol/relay_messages.h"
 
@@ -100,8 +101,10 @@ ClusterStatus Leader::GetStatus() {
   return status;
 }
 
-const std::string* Leader::GetEncodedMap() {
-  return cluster_ ? &cluster_->GetPublisher().GetEncodedMap() : nullptr;
+std::optional<GetEncodedMapRequest::Reply> Leader::AnswerMapRequest(
+    const GetEncodedMapRequest& request) {
+  if (!cluster_) return std::nullopt;
+  return cluster_->GetPublisher().BuildReply(request);
 }
 
 Status Leader::ObserveReport(const SelfReport& report) {
@@ -184,8 +187,7 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report, Electio
   }
   const MapPublisher& publisher = cluster_->GetPublisher();
   RETURN_IF_ERROR(RequireMinFeatureLevel(publisher.GetMap().feature_level));
-  HeartbeatReply reply{publisher.GetVersion(), publisher.BuildUpdate(report.map_version)};
-  reply.feature_level = publisher.GetMap().feature_level;
+  HeartbeatReply reply = BuildMapReply(report, publisher, registry_, options_);
   reply.is_draining = node.drain.is_requested;
   reply.wall_time = environment_.GetWallTime().time_since_epoch();
   if (report.usage) {

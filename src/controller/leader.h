@@ -37,9 +37,9 @@ class Leader {
   uint64_t GetGroupRevision() const;
 
   ClusterStatus GetStatus();
-  // Returns null until the cluster has formed.
-  const std::string* GetEncodedMap();
   bool HasZones() const { return cluster_ && cluster_->GetScheduler().GetZones().IsEnabled(); }
+  // Returns nothing until the cluster has formed.
+  std::optional<GetEncodedMapRequest::Reply> AnswerMapRequest(const GetEncodedMapRequest& request);
 
   Result<HeartbeatReply> HandleHeartbeat(const SelfReport& report, ElectionState election);
   void ReleaseChunkSources(const ReleaseSourcesNotice& notice);

@@ -1,60 +1,54 @@
 #include "controller/map_publisher.h"
 
-#include <absl/algorithm/container.h>
+#include <algorithm>
+#include <utility>
 
 namespace stripecache {
+namespace {
 
-MapPublisher::MapPublisher(ClusterMap map, uint64_t term)
-    : map_(std::move(map)),
-      version_{term, 1},
-      node_revisions_(map_.nodes.size(), 1),
-      group_revisions_(map_.groups.size(), 1) {}
+// The result refers to `map`.
+MapContents ViewContents(const ClusterMap& map) {
+  return {map.parameters, map.controllers, map.nodes,
+          map.feature_level, [&map](GroupIndex group) -> auto& {return map.groups[group];
+}
+};  // namespace
+}  // namespace stripecache
 
-uint64_t MapPublisher::GetGroupRevision() const { return *absl::c_max_element(group_revisions_); }
+}  // namespace
 
-const std::string& MapPublisher::GetEncodedMap() {
+MapPublisher::MapPublisher(ClusterMap map, uint64_t term) : map_(std::move(map)) {
+  changes_.StartVersion({}, {term, 1});
+}
+
+MapUpdate MapPublisher::BuildUpdate(const MapVersion& known) const {
+  return changes_.BuildUpdate(known, ViewContents(map_));
+}
+
+GetEncodedMapRequest::Reply MapPublisher::BuildReply(const GetEncodedMapRequest& request) {
+  if (auto reply = changes_.BuildReply(request, ViewContents(map_))) return *std::move(reply);
   if (encoded_map_.empty()) encoded_map_ = EncodeClusterMap(map_);
-  return encoded_map_;
+  return request.MakeReply(encoded_map_, GetVersion());
 }
 
-std::optional<MapUpdate> MapPublisher::BuildUpdate(const MapVersion& known) const {
-  if (known == version_) return std::nullopt;
-  const uint64_t revision = known.term == version_.term ? known.revision : 0;
-  MapUpdate update{map_.parameters, map_.controllers, node_removal_revision_ > revision};
-  for (size_t index = 0; index < map_.nodes.size(); ++index) {
-    if (update.has_all_nodes || node_revisions_[index] > revision) {
-      update.nodes.push_back(map_.nodes[index]);
-    }
-  }
-  for (const GroupConfiguration& configuration : map_.groups) {
-    if (group_revisions_[configuration.group] > revision) {
-      update.groups.configurations.push_back(configuration);
-    }
-  }
-  return update;
-}
-
-uint64_t MapPublisher::StartRevision() {
+void MapPublisher::StartRevision() {
   encoded_map_.clear();
-  return ++version_.revision;
+  const MapVersion base = GetVersion();
+  changes_.StartVersion(base, {base.term, base.revision + 1});
 }
 
 void MapPublisher::PublishNodes(std::vector<NodeInfo> nodes) {
   if (nodes == map_.nodes) return;
-  const uint64_t revision = StartRevision();
-  std::vector<uint64_t> revisions(nodes.size(), revision);
-  size_t index = 0;
-  for (size_t old_index = 0; old_index < map_.nodes.size(); ++old_index) {
-    const NodeInfo& old_node = map_.nodes[old_index];
-    while (index < nodes.size() && nodes[index].node_id < old_node.node_id) ++index;
-    if (index == nodes.size() || nodes[index].node_id != old_node.node_id) {
-      node_removal_revision_ = revision;
-    } else if (nodes[index] == old_node) {
-      revisions[index] = node_revisions_[old_index];
-    }
+  StartRevision();
+  size_t retained_count = 0;
+  for (const NodeInfo& node : nodes) {
+    const auto old_node =
+        std::ranges::lower_bound(map_.nodes, node.node_id, {}, &NodeInfo::node_id);
+    const bool is_retained = old_node != map_.nodes.end() && old_node->node_id == node.node_id;
+    retained_count += is_retained;
+    if (!is_retained || *old_node != node) changes_.RecordNode(node.node_id);
   }
+  if (retained_count < map_.nodes.size()) changes_.RecordAllNodes();
   map_.nodes = std::move(nodes);
-  node_revisions_ = std::move(revisions);
 }
 
 void MapPublisher::PublishControllers(const std::vector<Address>& controllers) {
@@ -64,7 +58,9 @@ void MapPublisher::PublishControllers(const std::vector<Address>& controllers) {
 void MapPublisher::PublishConfiguration(const GroupConfiguration& configuration) {
   if (configuration.epoch == map_.groups[configuration.group].epoch) return;
   map_.groups[configuration.group] = configuration;
-  group_revisions_[configuration.group] = StartRevision();
+  StartRevision();
+  changes_.RecordGroup(configuration.group);
+  group_revision_ = GetVersion().revision;
 }
 
 void MapPublisher::RaiseFeatureLevel(FeatureLevel level) {

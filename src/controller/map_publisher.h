@@ -1,11 +1,11 @@
-// The cluster map that a controller serves, whole to clients and incrementally to nodes.
+// The cluster map that a controller serves, whole or as the changes after a version.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "protocol/membership_messages.h"
+#include "protocol/map_change_index.h"
 
 namespace stripecache {
 
@@ -14,13 +14,16 @@ class MapPublisher {
   MapPublisher(ClusterMap map, uint64_t term);
 
   const ClusterMap& GetMap() const { return map_; }
-  MapVersion GetVersion() const { return version_; }
+  MapVersion GetVersion() const { return changes_.GetVersion(); }
   // The revision of the last change to a group.
-  uint64_t GetGroupRevision() const;
-  // Cached until the next change.
-  const std::string& GetEncodedMap();
+  uint64_t GetGroupRevision() const { return group_revision_; }
+  // See MapChangeIndex.
+  std::optional<size_t> CountChanges(const MapVersion& known) const {
+    return changes_.CountChanges(known);
+  }
   // Returns what changed after `known`: everything if that is from another term.
-  std::optional<MapUpdate> BuildUpdate(const MapVersion& known) const;
+  MapUpdate BuildUpdate(const MapVersion& known) const;
+  GetEncodedMapRequest::Reply BuildReply(const GetEncodedMapRequest& request);
 
   // `nodes` is sorted by node_id.
   void PublishNodes(std::vector<NodeInfo> nodes);
@@ -31,14 +34,12 @@ class MapPublisher {
   void RaiseFeatureLevel(FeatureLevel level);
 
  private:
-  uint64_t StartRevision();
+  void StartRevision();
 
   ClusterMap map_;
-  MapVersion version_;
-  std::vector<uint64_t> node_revisions_;   // Parallel to map_.nodes.
-  std::vector<uint64_t> group_revisions_;  // Parallel to map_.groups.
-  uint64_t node_removal_revision_ = 1;
-  std::string encoded_map_;
+  MapChangeIndex changes_;
+  uint64_t group_revision_ = 1;
+  std::string encoded_map_;  // Empty if the map has changed since the last request for all of it.
 };
 
 }  // namespace stripecache

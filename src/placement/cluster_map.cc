@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/hash/hash.h>
 
+#include "common/varint.h"
 #include "placement/configuration.h"
 
 namespace stripecache {
@@ -11,28 +12,6 @@ namespace {
 constexpr uint8_t kHasZonesFlag = 0x80;
 // Separates a rack from its zone. A name has no control characters.
 constexpr char kZoneSeparator = '\x1f';
-
-// An unsigned LEB128 integer of at most four bytes.
-struct Varint {
-  size_t value = 0;
-
-  void WriteTo(ByteWriter& writer) const {
-    size_t remainder = value;
-    for (; remainder >= 0x80; remainder >>= 7) {
-      writer.WriteFields(static_cast<uint8_t>(remainder | 0x80));
-    }
-    writer.WriteFields(static_cast<uint8_t>(remainder));
-  }
-
-  bool ReadFrom(ByteReader& reader) {
-    uint8_t byte = 0;
-    for (int shift = 0; shift < 28 && reader.ReadFields(byte); shift += 7) {
-      value |= static_cast<size_t>(byte & 0x7f) << shift;
-      if (byte < 0x80) return true;
-    }
-    return false;
-  }
-};
 
 struct TableHash {
   size_t operator()(const Member& member) const { return absl::HashOf(member.incarnation); }

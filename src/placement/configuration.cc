@@ -37,6 +37,15 @@ bool IsValidConfiguration(const GroupConfiguration& configuration) {
          (!configuration.next || IsValidMemberSet(*configuration.next));
 }
 
+void UpdateNode(std::vector<NodeInfo>& nodes, NodeInfo node) {
+  const auto position = std::ranges::lower_bound(nodes, node.node_id, {}, &NodeInfo::node_id);
+  if (position != nodes.end() && position->node_id == node.node_id) {
+    *position = std::move(node);
+  } else {
+    nodes.insert(position, std::move(node));
+  }
+}
+
 size_t GetMinSlotCount(const ClusterParameters& parameters) {
   return 2 * parameters.parity_chunk_count + 1;
 }

@@ -14,6 +14,9 @@ Status ValidateClusterParameters(const ClusterParameters& parameters);
 // and the epoch can be incremented without overflow.
 bool IsValidConfiguration(const GroupConfiguration& configuration);
 
+// Adds `node` to `nodes`, which are sorted by node_id, or replaces the entry that has its node_id.
+void UpdateNode(std::vector<NodeInfo>& nodes, NodeInfo node);
+
 // Returns the lowest N, 2m+1.
 size_t GetMinSlotCount(const ClusterParameters& parameters);
 

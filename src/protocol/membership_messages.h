@@ -8,33 +8,14 @@
 #include <vector>
 
 #include "placement/cluster_map.h"
+#include "placement/configuration_delta.h"
 #include "protocol/capacity_messages.h"
 #include "protocol/data_messages.h"
 #include "protocol/health_messages.h"
+#include "protocol/map_version.h"
 #include "protocol/usage_messages.h"
 
 namespace stripecache {
-
-// GetMapRequest as a server handles it: the reply is a cached result of EncodeClusterMap.
-struct GetEncodedMapRequest : GetMapRequest {
-  using Reply = std::string;
-
-  bool is_cluster_id_only = false;  // See GetClusterIdRequest.
-
-  STRIPECACHE_FIELDS(kAppended, is_cluster_id_only)
-  Reply MakeReply(const std::string& encoded_map) const {
-    return is_cluster_id_only ? encoded_map.substr(0, sizeof(ClusterId)) : encoded_map;
-  }
-};
-
-// A controller numbers the changes to its map within each term.
-struct MapVersion {
-  uint64_t term = 0;
-  uint64_t revision = 0;
-
-  STRIPECACHE_FIELDS(term, revision)
-  auto operator<=>(const MapVersion&) const = default;
-};
 
 // The entries of the map that changed after the version that a node has.
 struct MapUpdate {
@@ -76,14 +57,17 @@ struct SelfReport {
   std::optional<uint64_t> access_digest;  // Of its AccessTable, once it has a map.
   // If cluster_id is set: the highest level of that cluster in its state file.
   FeatureLevel saved_feature_level = FeatureLevel::kLevel1;
-  std::optional<UsageSample> usage;  // Only in a heartbeat, and if the cluster has namespaces.
+  std::optional<UsageSample> usage;      // Only in a heartbeat, and if the cluster has namespaces.
+  bool accepts_map_deltas = false;       // It implements ConfigurationDelta and MapForwarder.
+  bool needs_direct_map_update = false;  // Its distributor has failed or lags.
 
   STRIPECACHE_FIELDS(node, cluster_id, promised_term, map_version, is_stopping,
                      max_stripe_chunk_count, kAppended, max_feature_level, feature_level,
                      peer_delays, can_await_turn, has_inherited_chunks, kAppended, keeps_slots,
                      memory, is_draining, kAppended, predecessors, kAppended, crash_id, kAppended,
                      has_relay, kAppended, has_suspended_groups, kAppended, access_digest,
-                     kAppended, saved_feature_level, kAppended, usage)
+                     kAppended, saved_feature_level, kAppended, usage, kAppended,
+                     accepts_map_deltas, needs_direct_map_update)
 };
 
 struct HeartbeatReply {
@@ -99,10 +83,13 @@ struct HeartbeatReply {
   bool may_lack_reset = false;
   Duration wall_time{0};  // The controller's, since the Unix epoch.
   std::optional<ClusterUsage> usage;
+  // Replaces `map_update`: the node that answers a GetForwardedUpdatesRequest.
+  std::optional<Address> map_distributor;
+  bool is_map_distributor = false;  // The receiver keeps `map_update` for such requests.
 
   STRIPECACHE_FIELDS(map_version, map_update, is_drained, drain_refusal, kAppended, feature_level,
                      kAppended, capacity, is_draining, kAppended, may_lack_reset, kAppended,
-                     wall_time, kAppended, usage)
+                     wall_time, kAppended, usage, kAppended, map_distributor, is_map_distributor)
 };
 
 // Node to controller. Fails with kNotReady if the controller is not the leader, with kNotMember if
@@ -173,8 +160,10 @@ struct ConfigureRequest {
   ConfigurationList groups;
   // The groups whose `next` the member must accept. Sorted.
   std::vector<GroupIndex> groups_to_accept;
+  // Further groups. The reply omits a group for which the receiver has another, older base.
+  std::vector<ConfigurationDelta> deltas;
 
-  STRIPECACHE_FIELDS(header, groups, groups_to_accept)
+  STRIPECACHE_FIELDS(header, groups, groups_to_accept, kAppended, deltas)
 };
 
 struct GroupEpoch {

@@ -68,6 +68,8 @@ void DrawMembership(Chooser& chooser, ControllerOptions& controller, MembershipO
   controller.preemption_backoff = chooser.ChooseValue<Duration>({100ms, 1s});
   controller.max_preemption_backoff = 4s;
   controller.rebalance_delay = chooser.ChooseValue<Duration>({0s, 300ms});
+  controller.map_block_size = 5;
+  controller.max_direct_map_change_count = 0;
   node.max_unconfirmed_outage = controller.failure_detection.max_unconfirmed_outage;
   node.heartbeat_interval = 200ms;
   node.drain_stall_timeout = chooser.ChooseValue<Duration>({500ms, 3s});

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "placement/configuration.h"
+#include "protocol/membership_messages.h"
 #include "protocol/seed_survey.h"
 
 namespace stripecache {
@@ -32,18 +33,45 @@ std::vector<Address> ClusterView::SampleMapSources(uint64_t random) const {
   return sources;
 }
 
+Status ClusterView::ValidateParameters(const ClusterParameters& parameters) const {
+  if (!parameters_ || *parameters_ == parameters) return {};
+  return MakeError(StatusCode::kNotMember, "the address belongs to another cluster, {} and not {}",
+                   FormatClusterId(parameters.cluster_id),
+                   FormatClusterId(parameters_->cluster_id));
+}
+
 Result<bool> ClusterView::MergeMap(ClusterMap map,
                                    const std::map<GroupIndex, Epoch>& failing_epochs) {
-  if (parameters_ && *parameters_ != map.parameters) {
-    return MakeError(
-        StatusCode::kNotMember, "the address belongs to another cluster, {} and not {}",
-        FormatClusterId(map.parameters.cluster_id), FormatClusterId(parameters_->cluster_id));
-  }
+  RETURN_IF_ERROR(ValidateParameters(map.parameters));
   return AdoptMap(std::move(map), failing_epochs);
+}
+
+Result<bool> ClusterView::MergeUpdate(MapUpdate update, FeatureLevel feature_level,
+                                      const std::map<GroupIndex, Epoch>& failing_epochs) {
+  if (!parameters_) return Status(StatusCode::kCorrupt, "a first map has only changes");
+  RETURN_IF_ERROR(ValidateParameters(update.parameters));
+  std::vector<GroupConfiguration>& groups = update.groups.configurations;
+  std::erase_if(groups, [&](const auto& entry) { return entry.group >= parameters_->group_count; });
+  if (!update.has_all_nodes) {
+    for (NodeInfo& node : update.nodes) UpdateNode(nodes_, std::move(node));
+    update.nodes = std::move(nodes_);
+  }
+  return AdoptMap({.parameters = update.parameters,
+                   .controllers = std::move(update.controllers),
+                   .nodes = std::move(update.nodes),
+                   .groups = std::move(groups),
+                   .feature_level = feature_level},
+                  failing_epochs);
+}
+
+void ClusterView::RecordVersion(const MapVersion& known, const MapVersion& version) {
+  // An older server may have replaced newer entries, also through a concurrent request.
+  version_ = version_ == known ? version : std::min(version_, version);
 }
 
 bool ClusterView::AdoptMap(ClusterMap map, const std::map<GroupIndex, Epoch>& failing_epochs) {
   const bool is_new_cluster = std::exchange(parameters_, map.parameters) != map.parameters;
+  if (is_new_cluster) version_ = {};
   feature_level_ = is_new_cluster ? map.feature_level : std::max(feature_level_, map.feature_level);
   controllers_ = std::move(map.controllers);
   nodes_ = std::move(map.nodes);

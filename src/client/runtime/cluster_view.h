@@ -8,8 +8,11 @@
 #include <vector>
 
 #include "placement/cluster_map.h"
+#include "protocol/map_version.h"
 
 namespace stripecache {
+
+struct MapUpdate;
 
 using ConfigurationPointer = std::shared_ptr<const GroupConfiguration>;
 
@@ -34,6 +37,13 @@ class ClusterView {
   // Adopts the newer configurations, and even an older one in place of one of `failing_epochs`: the
   // only node that had that epoch may have died. Returns whether a configuration changed.
   Result<bool> MergeMap(ClusterMap map, const std::map<GroupIndex, Epoch>& failing_epochs = {});
+  // Like MergeMap. Requires a map.
+  Result<bool> MergeUpdate(MapUpdate update, FeatureLevel feature_level,
+                           const std::map<GroupIndex, Epoch>& failing_epochs);
+  // The view has every change of the map up to this version.
+  MapVersion GetVersion() const { return version_; }
+  // Call after merging the reply, of `version`, to a request for the changes after `known`.
+  void RecordVersion(const MapVersion& known, const MapVersion& version);
   // Moves the view to the cluster of `map`. The previous group indexes stay valid, and the new
   // members reject the operations in progress.
   void ReplaceCluster(ClusterMap map) { AdoptMap(std::move(map), {}); }
@@ -41,9 +51,11 @@ class ClusterView {
   ConfigurationPointer MergeConfiguration(GroupConfiguration configuration);
 
  private:
+  Status ValidateParameters(const ClusterParameters& parameters) const;
   bool AdoptMap(ClusterMap map, const std::map<GroupIndex, Epoch>& failing_epochs);
   void ReplaceConfiguration(ConfigurationPointer& known, ConfigurationPointer configuration);
 
+  MapVersion version_;
   std::optional<ClusterParameters> parameters_;
   FeatureLevel feature_level_ = FeatureLevel::kLevel1;
   std::vector<Address> controllers_;

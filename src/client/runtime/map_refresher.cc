@@ -133,31 +133,38 @@ void MapRefresher::FetchMapFrom(const ClientContext& context, const Address& sou
   environment.CountEvent("client.map_fetch");
   if (calls_.size() == kMaxCallCount) calls_.pop_front();
   // A stale map may replace only a configuration that had failed before the request.
+  GetMapChangesRequest request{.known = context.state.view.GetVersion()};
+  for (const auto& [group, epoch] : failing_epochs_) request.required_groups.push_back(group);
   calls_.push_back(
-      StartCall(environment, source, GetMapRequest(),
-                [this, context, source, failing_epochs = failing_epochs_,
-                 start_time = environment.GetTime()](Response<GetMapRequest> response) {
+      StartCall(environment, source, request,
+                [this, context, source, failing_epochs = failing_epochs_, known = request.known,
+                 start_time = environment.GetTime()](Response<GetMapChangesRequest> response) {
                   last_event_time_ = context.environment.GetTime();
                   if (response.status.IsOk()) {
                     unanswered_check_times_.erase(source);
                     fetch_duration_ = last_event_time_ - start_time;
                     last_map_request_time_ = std::max(last_map_request_time_, start_time);
                   }
-                  HandleMap(context, source, failing_epochs, std::move(response));
+                  HandleMap(context, source, failing_epochs, known, std::move(response));
                 }));
 }
 
 void MapRefresher::HandleMap(const ClientContext& context, const Address& source,
-                             const FailingEpochs& failing_epochs,
-                             Response<GetMapRequest> response) {
+                             const FailingEpochs& failing_epochs, const MapVersion& known,
+                             Response<GetMapChangesRequest> response) {
   unanswered_count_ = std::max(unanswered_count_ - 1, 0);
   first_map_request_times_.erase(source);
   if (response.status.IsOk())
     response.status = RequireMinFeatureLevel(response.reply.feature_level);
   if (!response.status.IsOk()) return HandleFailure(context, source, response.status);
-  const ClusterId cluster_id = response.reply.parameters.cluster_id;
+  auto& [map, version, update, feature_level] = response.reply;
+  const ClusterId cluster_id = (map ? map->parameters : update->parameters).cluster_id;
+  ClusterView& view = context.state.view;
+  if (update) context.environment.CountEvent("client.map_update");
   const Result<bool> has_changed =
-      context.state.view.MergeMap(std::move(response.reply), failing_epochs);
+      map ? view.MergeMap(*std::move(map), failing_epochs)
+          : view.MergeUpdate(*std::move(update), feature_level, failing_epochs);
+  if (has_changed.IsOk()) view.RecordVersion(known, version);
   context.state.seed_verifier.RecordMap(context, source, cluster_id);
   if (!has_changed.IsOk()) return HandleFailure(context, source, has_changed.GetStatus());
   if (*has_changed) last_change_time_ = last_event_time_;

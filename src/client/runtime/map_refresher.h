@@ -9,7 +9,7 @@
 #include <set>
 #include <vector>
 
-#include "protocol/data_messages.h"
+#include "protocol/map_messages.h"
 
 namespace stripecache {
 
@@ -50,7 +50,8 @@ class MapRefresher {
   void FetchMap(const ClientContext& context);
   void FetchMapFrom(const ClientContext& context, const Address& source);
   void HandleMap(const ClientContext& context, const Address& source,
-                 const FailingEpochs& failing_epochs, Response<GetMapRequest> response);
+                 const FailingEpochs& failing_epochs, const MapVersion& known,
+                 Response<GetMapChangesRequest> response);
   void HandleFailure(const ClientContext& context, const Address& source, const Status& status);
   void NotifyWaiters(const Status& status);
 

@@ -49,7 +49,8 @@ bool ConfigurationService::PromiseTerm(uint64_t term) {
   return true;
 }
 
-Status ConfigurationService::ApplyMapUpdate(MapUpdate update) {
+Status ConfigurationService::ApplyMapUpdate(MapUpdate update, const MapVersion& base,
+                                            const MapVersion& version) {
   if (!table_.HasMap()) {
     RETURN_IF_ERROR(ValidateClusterParameters(update.parameters));
     table_.SetParameters(update.parameters);
@@ -60,16 +61,25 @@ Status ConfigurationService::ApplyMapUpdate(MapUpdate update) {
     return {StatusCode::kNotMember, "the controller sent the map of another cluster"};
   }
   encoded_map_.clear();
+  map_changes_.StartVersion(base, version);
   controllers_ = std::move(update.controllers);
   for (const NodeInfo& node : update.nodes) reset_losses_.RecordNode(node.member);
   if (update.has_all_nodes) {
+    map_changes_.RecordAllNodes();
     table_.SetNodes(std::move(update.nodes));
   } else {
-    for (NodeInfo& node : update.nodes) table_.UpdateNode(std::move(node));
+    for (NodeInfo& node : update.nodes) {
+      map_changes_.RecordNode(node.node_id);
+      table_.UpdateNode(std::move(node));
+    }
   }
   committed_.GetValue() ? CommitNodes(*committed_.GetValue()) : CommitAllState();
   for (GroupConfiguration& configuration : update.groups.configurations) {
+    const GroupEpoch published{configuration.group, configuration.epoch};
+    if (!table_.HasGroup(published.group)) continue;
     InstallConfiguration(std::move(configuration));
+    HasNewerEpoch(published) ? map_changes_.RecordUnpublishedGroup(published.group)
+                             : map_changes_.RecordGroup(published.group);
   }
   return {};
 }
@@ -95,6 +105,12 @@ GroupReport ConfigurationService::BuildReport(GroupIndex group) const {
           accepted_groups_.contains(group)};
 }
 
+std::optional<GroupConfiguration> ConfigurationService::ResolveDelta(
+    const ConfigurationDelta& delta) const {
+  const GroupConfiguration& known = table_.ViewConfiguration(delta.group);
+  return known.epoch == delta.epoch ? known : ApplyDelta(known, delta);
+}
+
 void ConfigurationService::HandleConfigure(ConfigureRequest request,
                                            const Responder<ConfigureRequest>& responder) {
   if (const Status status = ValidateTermHeader(request.header); !status.IsOk()) {
@@ -102,6 +118,14 @@ void ConfigurationService::HandleConfigure(ConfigureRequest request,
   }
   if (!PromiseTerm(request.header.term)) return responder.SendReply({GetPromisedTerm()});
   ConfigureReply reply{GetPromisedTerm()};
+  for (const ConfigurationDelta& delta : request.deltas) {
+    if (!table_.HasGroup(delta.group)) continue;
+    if (HasNewerEpoch({delta.group, delta.epoch})) {
+      reply.newer.configurations.push_back(table_.CopyConfiguration(delta.group));
+    } else if (std::optional<GroupConfiguration> configuration = ResolveDelta(delta)) {
+      request.groups.configurations.push_back(*std::move(configuration));
+    }
+  }
   for (GroupConfiguration& configuration : request.groups.configurations) {
     const GroupIndex group = configuration.group;
     if (!table_.HasGroup(group)) continue;
@@ -196,18 +220,24 @@ void ConfigurationService::HandleGetMap(const GetEncodedMapRequest& request,
   if (!table_.HasMap()) {
     return responder.SendError({StatusCode::kNotReady, "the node has not joined a cluster"});
   }
+  const MapContents contents{table_.GetParameters(), controllers_, table_.GetNodes(),
+                             table_.GetFeatureLevel(),
+                             std::bind_front(&GroupTable::ViewConfiguration, &table_)};
+  if (const auto reply = map_changes_.BuildReply(request, contents))
+    return responder.SendReply(*reply);
   if (encoded_map_.empty()) {
     ClusterMap map = table_.CopyMap();
     map.controllers = controllers_;
     encoded_map_ = EncodeClusterMap(map);
   }
-  responder.SendReply(request.MakeReply(encoded_map_));
+  responder.SendReply(request.MakeReply(encoded_map_, map_changes_.GetVersion()));
 }
 
 void ConfigurationService::InstallConfiguration(GroupConfiguration configuration) {
   const GroupIndex group = configuration.group;
   if (!table_.HasGroup(group) || configuration.epoch <= table_.GetEpoch(group)) return;
   encoded_map_.clear();
+  map_changes_.RecordUnpublishedGroup(group);
   durable_.RecordConfiguration(configuration);
   // No successor could undo the loss of the records. It answers a seal with `configuration`.
   if (table_.IsVoter(group) && !KeepsSlot(configuration))

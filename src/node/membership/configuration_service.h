@@ -14,7 +14,7 @@
 #include "node/membership/reset_losses.h"
 #include "node/membership/state_transfer.h"
 #include "node/node_context.h"
-#include "protocol/membership_messages.h"
+#include "protocol/map_change_index.h"
 
 namespace stripecache {
 
@@ -41,8 +41,10 @@ class ConfigurationService {
   // Returns false if the node has promised a higher term.
   bool PromiseTerm(uint64_t term);
 
-  // Fails with kNotMember if `update` is from another cluster, or with kInvalidArgument.
-  Status ApplyMapUpdate(MapUpdate update);
+  // `update` has the changes from `base` to `version`. Fails with kNotMember if it is from another
+  // cluster, or with kInvalidArgument.
+  Status ApplyMapUpdate(MapUpdate update, const MapVersion& base = {},
+                        const MapVersion& version = {});
 
   const InheritedGroups& GetInheritedGroups() const { return inherited_; }
   // Call at most one of these, directly after construction.
@@ -80,6 +82,8 @@ class ConfigurationService {
   void CommitGroup(GroupIndex group, bool is_discarding = false);
   CommittedGroup CopyGroupState(GroupIndex group) const;
 
+  // Returns the table's configuration if it has reached the epoch of `delta`.
+  std::optional<GroupConfiguration> ResolveDelta(const ConfigurationDelta& delta) const;
   void HandleConfigure(ConfigureRequest request, const Responder<ConfigureRequest>& responder);
   void HandleSeal(const SealRequest& request, const Responder<SealRequest>& responder);
   void AcceptReset(AcceptedReset reset);
@@ -120,6 +124,7 @@ class ConfigurationService {
   std::map<GroupIndex, Epoch> epochs_before_proposal_;  // For ReadStateReply.
   std::map<GroupIndex, Fetch> fetches_;
   std::vector<Address> controllers_;
+  MapChangeIndex map_changes_;
   std::string encoded_map_;  // Empty if the table has changed since the last GetMapRequest.
 };
 

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "placement/configuration.h"
 #include "placement/key_placement.h"
 #include "protocol/listing_messages.h"
 
@@ -94,15 +95,7 @@ void GroupTable::SuspendGroups() {
   }
 }
 
-void GroupTable::UpdateNode(NodeInfo node) {
-  const auto position = absl::c_partition_point(
-      nodes_, [&](const NodeInfo& entry) { return entry.node_id < node.node_id; });
-  if (position != nodes_.end() && position->node_id == node.node_id) {
-    *position = std::move(node);
-  } else {
-    nodes_.insert(position, std::move(node));
-  }
-}
+void GroupTable::UpdateNode(NodeInfo node) { stripecache::UpdateNode(nodes_, std::move(node)); }
 
 void GroupTable::InstallConfiguration(GroupConfiguration configuration, bool has_state) {
   const GroupIndex index = configuration.group;

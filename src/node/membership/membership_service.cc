@@ -96,7 +96,9 @@ SelfReport MembershipService::BuildReport() const {
           .access_digest = context_.groups.HasMap()
                                ? std::optional(context_.access.GetEntries().GetDigest())
                                : std::nullopt,
-          .saved_feature_level = configurations_.GetDurableState().GetFeatureLevel()};
+          .saved_feature_level = configurations_.GetDurableState().GetFeatureLevel(),
+          .accepts_map_deltas = true,
+          .needs_direct_map_update = forwarder_.NeedsDirectUpdate()};
 }
 
 const Address& MembershipService::GetControllerAddress() const {
@@ -154,10 +156,9 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply, TimePoint re
   const MapRevision revision = MakeMapRevision(reply.map_version.term, reply.map_version.revision);
   context_.groups.SetMapRevision(revision);
   configurations_.GetResetLosses().RecordHeartbeatReply(reply.wall_time, revision);
+  forwarder_.HandleHeartbeatReply(reply);
   if (reply.map_update) {
-    RETURN_IF_ERROR(configurations_.ApplyMapUpdate(*std::move(reply.map_update)));
-    map_version_ = reply.map_version;
-    peers_.UpdatePeers();
+    RETURN_IF_ERROR(ApplyMapUpdate(*std::move(reply.map_update), reply.map_version));
     configurations_.GetDurableState().RecordFeatureLevel(reply.feature_level);
     context_.groups.SetFeatureLevel(reply.feature_level);
   }
@@ -165,8 +166,18 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply, TimePoint re
   usage_.HandleHeartbeatReply(reply.usage, reply.wall_time);
   // A controller without a map knows of no drain.
   if (reply.map_version.revision > 0) is_draining_ = reply.is_draining;
-  if (reply.map_version.revision > 0) resumption_check_.HandleMap(reply, request_time);
+  if (reply.map_version.revision > 0 && !reply.map_distributor)
+    resumption_check_.HandleMap(reply, request_time);
   drain_.HandleHeartbeatReply(reply);
+  return {};
+}
+
+Status MembershipService::ApplyMapUpdate(MapUpdate update, const MapVersion& version) {
+  if (version.term < configurations_.GetPromisedTerm())
+    return {StatusCode::kConflict, "another controller has a higher term"};
+  RETURN_IF_ERROR(configurations_.ApplyMapUpdate(std::move(update), map_version_, version));
+  map_version_ = version;
+  peers_.UpdatePeers();
   return {};
 }
 

@@ -7,6 +7,7 @@
 
 #include "node/membership/configuration_service.h"
 #include "node/membership/exit_drain.h"
+#include "node/membership/map_forwarder.h"
 #include "node/membership/peer_monitor.h"
 #include "node/membership/relay_service.h"
 #include "node/membership/resumption_check.h"
@@ -72,6 +73,7 @@ class MembershipService {
   void HandleHeartbeatResponse(bool is_relayed, bool had_map, TimePoint request_time,
                                Response<HeartbeatRequest> response);
   Status ApplyHeartbeatReply(HeartbeatReply reply, TimePoint request_time);
+  Status ApplyMapUpdate(MapUpdate update, const MapVersion& version);
   void FinishHeartbeat(const Status& status);
 
   NodeContext& context_;
@@ -79,6 +81,8 @@ class MembershipService {
   const std::function<bool()> is_repair_stalled_;
   ConfigurationService configurations_;
   MapVersion map_version_;
+  MapForwarder forwarder_{context_, map_version_,
+                          std::bind_front(&MembershipService::ApplyMapUpdate, this)};
   PeerMonitor peers_{context_};
   RelayService relay_service_{context_};
   ResumptionCheck resumption_check_{context_};
