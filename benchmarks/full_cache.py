@@ -19,7 +19,7 @@ from dataclasses import dataclass, replace
 from itertools import count
 from typing import Any
 
-from runner import Cluster, start_cluster
+from runner import Cluster, has_full_redundancy, start_cluster
 
 import stripecache
 
@@ -132,7 +132,7 @@ class FilledCluster:
         while time.monotonic() - start_time < timeout_seconds:
             time.sleep(1)  # Each status call surveys the degraded groups.
             request_time = time.monotonic()
-            if self.cluster.get_status()["degraded_object_count"] == 0:
+            if has_full_redundancy(self.cluster.get_status()):
                 return round(request_time - start_time, 1)
         return None
 

@@ -59,6 +59,10 @@ def wait_until(condition: Callable[[], object], timeout_seconds: float = 600) ->
     return time.monotonic() - start_time
 
 
+def has_full_redundancy(status: dict[str, Any]) -> bool:
+    return not status["degraded_object_count"] and not status.get("unknown_group_count")
+
+
 @dataclass
 class Cluster:
     directory: Path
@@ -85,7 +89,7 @@ class Cluster:
 
     def is_healthy(self) -> bool:
         status = self.get_status()
-        return not status["rebalancing"] and status["degraded_object_count"] == 0
+        return not status["rebalancing"] and has_full_redundancy(status)
 
 
 @contextlib.contextmanager

@@ -47,10 +47,13 @@ std::string FormatNodeTable(const ClusterReport& report) {
 std::string DescribeHealth(const ClusterReport& report) {
   if (report.IsHealthy()) return "healthy";
   if (report.unavailable_group_count > 0) return "UNAVAILABLE for some keys";
-  const bool is_only_rebalancing = report.IsRebalancing() && report.leader_address &&
-                                   report.redundancy.degraded_object_count == 0 &&
-                                   report.redundancy.lost_object_count == 0;
-  return is_only_rebalancing ? "serving, rebalancing" : "serving, degraded";
+  const RedundancySummary& redundancy = report.redundancy;
+  if (report.leader_address &&
+      redundancy.degraded_object_count + redundancy.lost_object_count == 0) {
+    if (report.IsRebalancing()) return "serving, rebalancing";
+    if (redundancy.unsurveyed_group_count > 0) return "serving, redundancy unknown";
+  }
+  return "serving, degraded";
 }
 
 std::string DescribeNodeStates(const ClusterReport& report) {
@@ -72,10 +75,13 @@ std::string DescribeRedundancy(const RedundancySummary& redundancy) {
   if (redundancy.repair_backlog_bytes > 0) {
     text += fmt::format(", {} to rebuild", FormatSize(redundancy.repair_backlog_bytes));
   }
+  if (redundancy.unsurveyed_group_count > 0)
+    text += fmt::format(", unknown in {} groups", redundancy.unsurveyed_group_count);
   if (!redundancy.min_redundancy) return text;
   if (*redundancy.min_redundancy < 0) return text + "; some objects have too few reachable chunks";
-  return text +
-         fmt::format("; every object can lose {} more of its chunks", *redundancy.min_redundancy);
+  return text + fmt::format("; every {}object can lose {} more of its chunks",
+                            redundancy.unsurveyed_group_count > 0 ? "other " : "",
+                            *redundancy.min_redundancy);
 }
 
 double GetCodedSizeFactor(const ClusterReport& report) {
@@ -178,6 +184,7 @@ std::string FormatReportAsJson(const ClusterReport& report) {
       {"evicted_object_count", report.objects.evicted_object_count},
       {"evictions_by_cause", SumEvictionCounts(report)},
       {"degraded_object_count", redundancy.degraded_object_count},
+      {"unknown_group_count", redundancy.unsurveyed_group_count},
       {"lost_object_count", redundancy.lost_object_count},
       {"min_redundancy", redundancy.min_redundancy ? Json(*redundancy.min_redundancy) : Json()},
       {"repair_backlog_bytes", redundancy.repair_backlog_bytes},

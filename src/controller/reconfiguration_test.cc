@@ -256,7 +256,10 @@ TEST_F(ReconfigurationTest, NewTermCompletesTheProposalThatAPausedControllerHadC
   const Address first_controller = leader->process.GetAddress();
   FilterConfigureRequests(
       [&](const ConfigureRequest& request, const SentMessage& message) {
-        return message.source == first_controller && !request.groups.configurations[0].next;
+        const Epoch& epoch = request.deltas.empty() ? request.groups.configurations.at(0).epoch
+                                                    : request.deltas[0].epoch;
+        // Only a decision has no attempt.
+        return message.source == first_controller && epoch.attempt == 0;
       },
       {.is_held = true});
   KillMembers(3);

@@ -22,8 +22,9 @@ bool ReadEpoch(ByteReader& reader, uint64_t base_term, Epoch& epoch) {
 }
 
 void WriteMemberSet(const MemberSetDelta& set, uint64_t base_term, ByteWriter& writer) {
-  writer.WriteFields(set.is_based_on_next, set.slot_count, set.quorum_size,
+  writer.WriteFields(set.is_based_on_next, set.slot_count,
                      static_cast<uint8_t>(set.changed_slots.size()));
+  set.without_slots.WriteQuorumAndZones(writer);
   for (const auto& [index, slot] : set.changed_slots) {
     writer.WriteFields(index, slot.member);
     WriteEpoch(slot.join_epoch, base_term, writer);
@@ -32,8 +33,8 @@ void WriteMemberSet(const MemberSetDelta& set, uint64_t base_term, ByteWriter& w
 
 bool ReadMemberSet(ByteReader& reader, uint64_t base_term, MemberSetDelta& set) {
   uint8_t changed_count = 0;
-  if (!reader.ReadFields(set.is_based_on_next, set.slot_count, set.quorum_size, changed_count) ||
-      changed_count > kMaxSlotCount) {
+  if (!reader.ReadFields(set.is_based_on_next, set.slot_count, changed_count) ||
+      !set.without_slots.ReadQuorumAndZones(reader) || changed_count > kMaxSlotCount) {
     return false;
   }
   set.changed_slots.resize(changed_count);
@@ -46,7 +47,8 @@ bool ReadMemberSet(ByteReader& reader, uint64_t base_term, MemberSetDelta& set) 
 
 MemberSetDelta BuildMemberSetDelta(const GroupConfiguration& base, const MemberSet& set) {
   const auto compare_slots = [&](const std::vector<Slot>& base_slots, bool is_based_on_next) {
-    MemberSetDelta delta{is_based_on_next, static_cast<uint8_t>(set.slots.size()), set.quorum_size};
+    MemberSetDelta delta{is_based_on_next, static_cast<uint8_t>(set.slots.size()), set};
+    delta.without_slots.slots.clear();
     for (uint8_t index = 0; index < delta.slot_count; ++index) {
       if (index >= base_slots.size() || base_slots[index] != set.slots[index])
         delta.changed_slots.push_back({index, set.slots[index]});
@@ -61,7 +63,8 @@ MemberSetDelta BuildMemberSetDelta(const GroupConfiguration& base, const MemberS
 bool ApplyMemberSetDelta(const GroupConfiguration& base, const MemberSetDelta& delta,
                          MemberSet& set) {
   if (delta.is_based_on_next && !base.next) return false;
-  set = {(delta.is_based_on_next ? *base.next : base.current).slots, delta.quorum_size};
+  set = delta.without_slots;
+  set.slots = (delta.is_based_on_next ? *base.next : base.current).slots;
   for (const auto& [index, slot] : delta.changed_slots) {
     if (index == set.slots.size()) set.slots.emplace_back();
     if (index >= set.slots.size()) return false;

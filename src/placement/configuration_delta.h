@@ -16,7 +16,7 @@ struct MemberSetDelta {
 
   bool is_based_on_next = false;  // Otherwise the other slots are those of the base's `current`.
   uint8_t slot_count = 0;
-  uint8_t quorum_size = 0;
+  MemberSet without_slots;  // The set's other fields.
   std::vector<ChangedSlot> changed_slots;
 };
 

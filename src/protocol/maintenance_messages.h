@@ -266,7 +266,8 @@ struct RedundancySummary {
   std::optional<int32_t> min_redundancy;
   uint64_t repair_backlog_bytes = 0;  // Of chunks that are on no reachable node.
   uint64_t move_backlog_bytes = 0;    // Of chunks that wait to be copied to another node.
-  // Groups whose survey did not finish in time. All their objects count as degraded.
+  // Groups whose survey did not finish in time. Their objects count as degraded only if a holder is
+  // unreachable, or an earlier survey found them so.
   uint32_t unsurveyed_group_count = 0;
   // Objects that are unreadable unless a dead node returns. The fields above exclude them.
   uint64_t lost_object_count = 0;

@@ -197,7 +197,8 @@ def test_parts_on_paused_nodes_raise_until_the_nodes_resume(start_cluster, monke
     connect_to_cluster(cluster, monkeypatch)
     write_datasets("pause")
     for part, name in zip(PARTS, ["pandas", "dask csv", "zarr", "xarray"], strict=True):
-        wait_until(lambda: not cluster.get_status()["degraded_object_count"], "all nodes are back")
+        counts = ("degraded_object_count", "unknown_group_count")
+        wait_until(lambda: not any(map(cluster.get_status().get, counts)), "all nodes are back")
         cluster.wait_for_exact_stripe(f"pause/{part}")
         indexes = cluster.get_holder_indexes(f"pause/{part}")[:4]
         nodes = cluster.read_description()["nodes"]

@@ -28,7 +28,12 @@ def has_each_chunk_once(cluster, key):
 
 
 def wait_until_repaired(cluster):
-    wait_until(lambda: cluster.get_status()["degraded_object_count"] == 0, "nothing is degraded")
+
+    def is_repaired():
+        status = cluster.get_status()
+        return status["degraded_object_count"] == status["unknown_group_count"] == 0
+
+    wait_until(is_repaired, "nothing is degraded")
 
 
 def wait_until_settled(cluster, keys):

@@ -112,8 +112,12 @@ TEST_F(CounterexampleTest, NewTermRepeatsDecisionThatOnlyNewMemberReceived) {
     const auto is_receiver = [&](auto* node) {
       return node->member.address == message.destination;
     };
-    return message.IsRequest<ConfigureRequest>() && std::ranges::any_of(members, is_receiver) &&
-           !Deserialize<ConfigureRequest>(message.body)->groups.configurations.at(0).next;
+    if (!message.IsRequest<ConfigureRequest>() || std::ranges::none_of(members, is_receiver))
+      return false;
+    const auto request = Deserialize<ConfigureRequest>(message.body);
+    if (request->deltas.empty()) return !request->groups.configurations.at(0).next;
+    // Only a decision has no attempt.
+    return request->deltas[0].epoch.attempt == 0;
   });
   DrainMember(members[0]);
   SimulatedProcess& new_member = *FindNewMembers().at(0)->process;

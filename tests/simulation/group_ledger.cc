@@ -50,6 +50,16 @@ void GroupLedger::RecordExit(const SimulatedNode& node, Duration signal_time) {
   }
 }
 
+void GroupLedger::RecordProposal(const GroupConfiguration& proposal) {
+  proposals_[{proposal.group, proposal.epoch}] = proposal.next.value_or(proposal.current);
+  sent_configurations_[{proposal.group, proposal.epoch}] = proposal;
+}
+
+void GroupLedger::RecordProposal(const ConfigurationDelta& delta) {
+  RecordProposal(
+      ApplyDelta(sent_configurations_.at({delta.group, delta.base_epoch}), delta).value());
+}
+
 void GroupLedger::RecordStateFileLoss(const Address& address) {
   for (auto [entry, end] = incarnations_.equal_range(address); entry != end; ++entry) {
     incarnations_without_file_.insert(entry->second);

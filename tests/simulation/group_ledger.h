@@ -7,6 +7,7 @@
 #include <string>
 #include <tuple>
 
+#include "placement/configuration_delta.h"
 #include "simulation/simulated_cluster.h"
 
 namespace stripecache {
@@ -29,9 +30,9 @@ class GroupLedger {
   void RecordStopWithMemory(IncarnationId member) { stopped_members_.insert(member); }
   void RecordEndOfStop(IncarnationId member) { stopped_members_.erase(member); }
 
-  void RecordProposal(const GroupConfiguration& proposal) {
-    proposals_[{proposal.group, proposal.epoch}] = proposal.next.value_or(proposal.current);
-  }
+  void RecordProposal(const GroupConfiguration& proposal);
+  // Requires that the base has been proposed.
+  void RecordProposal(const ConfigurationDelta& delta);
   // No state file at `address` speaks for the incarnations that have run there.
   void RecordStateFileLoss(const Address& address);
 
@@ -75,6 +76,7 @@ class GroupLedger {
   const ViolationCallback on_violation_;
   std::map<std::pair<GroupIndex, Epoch>, GroupConfiguration> configurations_;
   std::map<std::pair<GroupIndex, Epoch>, MemberSet> proposals_;
+  std::map<std::pair<GroupIndex, Epoch>, GroupConfiguration> sent_configurations_;
   // The latest configuration that each incarnation has installed.
   std::map<std::pair<GroupIndex, IncarnationId>, const GroupConfiguration*> installed_;
   std::set<std::pair<GroupIndex, IncarnationId>> voters_;  // In those configurations.

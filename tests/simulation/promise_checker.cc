@@ -34,6 +34,7 @@ void PromiseChecker::ObserveMessage(const SentMessage& message) {
   } else if (message.IsRequest<ConfigureRequest>()) {
     const auto request = Deserialize<ConfigureRequest>(message.body);
     for (const auto& proposal : request->groups.configurations) groups_.RecordProposal(proposal);
+    for (const ConfigurationDelta& delta : request->deltas) groups_.RecordProposal(delta);
   } else if (message.IsRequest<SealRequest>()) {
     const auto request = Deserialize<SealRequest>(message.body);
     for (const GroupConfiguration& reset : request->resets.configurations)

@@ -47,6 +47,7 @@ class BackendClient {
 struct NodeLoad {
   uint64_t sent_bytes = 0;
   uint64_t used_bytes = 0;
+  uint64_t eviction_count = 0;
 };
 
 // A set of running servers. The destructor stops the servers that the instance started.

@@ -15,7 +15,9 @@
 #include "bench/sample_file.h"
 #include "bench/shell_command.h"
 #include "bench/staleness_check.h"
+#include "bench/timeline_plot.h"
 #include "bench/trace.h"
+#include "common/file.h"
 #include "common/units.h"
 
 namespace stripecache {
@@ -129,7 +131,7 @@ class BenchmarkRun {
     RETURN_IF_ERROR(RecordConnectionCount());
     RecordHostCacheSizes();
     RecordMemoryAndLoads();
-    if (options_.HasLinks()) {
+    if (options_.HasLinks() && !options_.HasCombinedFaults()) {
       measurement_.redundancy_factors = backend_.FetchRedundancyFactors(workload_.keys);
     }
 
@@ -139,6 +141,7 @@ class BenchmarkRun {
     measurement_.client_process_count = load_.GetPids().size();
     measurement_.scheduled_duration = workload_.duration;
     measurement_.rate = workload_.rate;
+    measurement_.in_use_key_count = workload_.in_use_key_count;
     for (const auto& operation : workload_.preload)
       measurement_.preloaded_bytes += operation.size_bytes;
     measurement_.backend_description = backend_.GetDescription();
@@ -234,8 +237,10 @@ class BenchmarkRun {
   void RecordMemoryAndLoads() {
     for (auto [node_id, load] : backend_.FetchNodeLoads()) {
       // The counter of a restarted node starts again at 0.
-      const uint64_t initial_bytes = initial_loads_[node_id].sent_bytes;
-      if (initial_bytes <= load.sent_bytes) load.sent_bytes -= initial_bytes;
+      for (const auto counter : {&NodeLoad::sent_bytes, &NodeLoad::eviction_count}) {
+        const uint64_t initial_count = initial_loads_[node_id].*counter;
+        if (initial_count <= load.*counter) load.*counter -= initial_count;
+      }
       measurement_.node_loads.push_back(load);
     }
     for (const pid_t pid : backend_.GetNodePids()) {
@@ -333,7 +338,9 @@ Result<nlohmann::ordered_json> RunBenchmark(BenchOptions options) {
     ASSIGN_OR_RETURN(workload, ReadTrace(options.trace_directory));
     RETURN_IF_ERROR(ApplyTraceHosts(workload, options));
   }
-  ApplySharing(!workload.host_labels.empty() || !options.shell_command.empty(), options);
+  ApplySharing(!workload.host_labels.empty() || !options.shell_command.empty() ||
+                   options.HasCombinedFaults(),
+               options);
   if (!options.StartsServers()) RETURN_IF_ERROR(ReadClusterSize(options));
   const MachineSize machine = ReadMachineSize();
   ASSIGN_OR_RETURN(std::vector<std::string> notes, ApplyProfile(machine, options));
@@ -347,6 +354,9 @@ Result<nlohmann::ordered_json> RunBenchmark(BenchOptions options) {
     ASSIGN_OR_RETURN(workload, GenerateWorkload(options));
   }
   for (const std::string& note : notes) PrintProgress("{}", note);
+
+  // A path that is not writable must not cost a whole run.
+  if (!options.plot_file.empty()) RETURN_IF_ERROR(ReplaceFile(options.plot_file, "", 0644));
 
   const SignalDeferral signal_deferral;
   ASSIGN_OR_RETURN(const std::filesystem::path directory, CreateTemporaryDirectory());
@@ -390,7 +400,13 @@ Result<nlohmann::ordered_json> RunBenchmark(BenchOptions options) {
   if (!options.sample_file.empty())
     RETURN_IF_ERROR(WriteSampleFile(options.sample_file, measurement.samples));
   measurement.notes = notes;
-  return BuildBenchReport(options, measurement);
+  nlohmann::ordered_json report = BuildBenchReport(options, measurement);
+  if (!options.plot_file.empty()) {
+    const std::string plot =
+        DrawTimelinePlot(report["combined_faults"]["timeline"], options.duration, workload.events);
+    RETURN_IF_ERROR(ReplaceFile(options.plot_file, plot, 0644));
+  }
+  return report;
 }
 
 }  // namespace stripecache

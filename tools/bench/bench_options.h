@@ -23,6 +23,7 @@ struct BenchOptions {
   std::string cluster_directory;  // Empty starts temporary servers.
   int node_count = 0;
   uint64_t node_memory_bytes = 0;
+  int rack_count = 0;  // Remains 0 if each node has its own rack.
   uint32_t scale_divisor = 0;
   std::optional<Duration> network_delay;
   std::vector<std::string> server_arguments;
@@ -93,13 +94,18 @@ struct BenchOptions {
   double hot_burst_factor = 1;
   bool reconnect = false;
 
+  // The profile combined-faults, whose faults start at `event_time`.
+  std::vector<std::string> combined_faults;  // Empty selects all.
+  std::string plot_file;
+
   // Returns `tuning`, after the overrides that implement `sharing`.
   std::string GetClientTuning() const {
     if (sharing == "cache") return tuning;
     return (sharing == "transfers" ? "retain_values=0" : "share_transfers=0") +
            (tuning.empty() ? "" : "," + tuning);
   }
-  bool HasLinks() const { return profile == "network"; }
+  bool HasCombinedFaults() const { return profile == "combined-faults"; }
+  bool HasLinks() const { return profile == "network" || HasCombinedFaults(); }
   bool StartsServers() const { return cluster_directory.empty() && address.empty(); }
   bool EmulatesNetwork() const { return HasLinks() && address.empty(); }
 };

@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 
+#include "bench/combined_faults.h"
 #include "common/bytes.h"
 #include "common/text.h"
 #include "common/units.h"
@@ -25,11 +26,12 @@ struct Profile {
 };
 
 constexpr uint64_t kMB = 1'000'000;
-constexpr std::array<Profile, 4> kProfiles = {{
+constexpr std::array<Profile, 5> kProfiles = {{
     {"scaled", 200, 375 * kMB, 47'000 * kMB, 256, 500us, 2'500, 8},
     {"full-size", 32, 2'000 * kMB, 16'000 * kMB, 1, 0us, 0, 4},
     {"network", 32, 2'000 * kMB, 4'000 * kMB, 1, 0us, 0, 4},
     {"large", 1'000, 64 * kMB, 20'000 * kMB, 256, 500us, 12'500, 24},
+    {"combined-faults", 200, 128 * kMB, 0, 256, 500us, 2'500, 8},
 }};
 
 // A placement group has 16 members, so a smaller cluster stores different stripes.
@@ -42,6 +44,7 @@ constexpr uint64_t kDefaultLinkBitsPerSecond = 10'000'000'000;
 constexpr int kDefaultClientHostCount = 4;
 constexpr int kMinClientHostCount = 2;
 constexpr int kOpenLoopThreadsPerHost = 64;
+constexpr int kCombinedFaultProcessesPerHost = 4;
 constexpr int kMinThreadsPerTraceProcess = 4;
 constexpr double kDefaultLinkLoad = 0.8;
 // Like kMaxRatePerCore, for the sum of the clients' link rates.
@@ -108,8 +111,11 @@ void SizeNetwork(const MachineSize& machine, BenchOptions& options,
   }
   SetDefault(options.node_link_bits_per_second, link_rate);
   SetDefault(options.slow_node_link.bits_per_second, options.node_link_bits_per_second);
-  SetDefault(options.min_process_count, options.client_host_count);
-  if (options.rate == 0 && !options.saturate) SetDefault(options.link_load, kDefaultLinkLoad);
+  SetDefault(options.min_process_count,
+             options.client_host_count *
+                 (options.HasCombinedFaults() ? kCombinedFaultProcessesPerHost : 1));
+  if (options.rate == 0 && !options.saturate && !options.HasCombinedFaults())
+    SetDefault(options.link_load, kDefaultLinkLoad);
 }
 
 void SizeLoad(const Profile& profile, const MachineSize& machine, BenchOptions& options,
@@ -156,7 +162,8 @@ int ChooseThreadCount(const MachineSize& machine, const BenchOptions& options) {
 Status ValidateHosts(const BenchOptions& options) {
   constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
   if (options.HasLinks() && !options.cluster_directory.empty()) {
-    return MakeError(kInvalid, "--profile network starts its own hosts, and excludes --directory");
+    return MakeError(kInvalid, "--profile {} starts its own hosts, and excludes --directory",
+                     options.profile);
   }
   if (options.link_load > 0 && (options.rate > 0 || options.saturate)) {
     return MakeError(kInvalid, "--link-load excludes --rate and --saturate");
@@ -253,14 +260,15 @@ void ApplySharing(bool prefers_cache, BenchOptions& options) {
 Result<std::vector<std::string>> ApplyProfile(const MachineSize& machine, BenchOptions& options) {
   const auto* profile = std::ranges::find(kProfiles, options.profile, &Profile::name);
   if (profile == kProfiles.end()) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "unknown profile {}; expected scaled, full-size, network or large",
-                     QuoteText(options.profile));
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "unknown profile {}; expected scaled, full-size, network, large or combined-faults",
+        QuoteText(options.profile));
   }
   SetDefault(options.scale_divisor, profile->scale_divisor);
   SetDefault(options.network_delay, {profile->network_delay});
   SetDefault<std::string>(options.congestion_control, "cubic");
-  SetDefault(options.event_time, {options.duration / 2});
+  SetDefault(options.event_time, {options.duration / (options.HasCombinedFaults() ? 4 : 2)});
   SetDefault(options.max_size_bytes,
              std::max(options.min_size_bytes, 64 * kMiB / profile->scale_divisor));
   SetDefault(options.min_size_bytes,
@@ -269,6 +277,7 @@ Result<std::vector<std::string>> ApplyProfile(const MachineSize& machine, BenchO
   std::vector<std::string> notes;
   if (!options.address.empty()) SetDefault(options.node_memory_bytes, profile->node_memory_bytes);
   SizeCluster(*profile, machine, options, notes);
+  if (options.HasCombinedFaults()) RETURN_IF_ERROR(CompleteCombinedFaultOptions(options));
   if (options.HasLinks()) SizeNetwork(machine, options, notes);
   SetDefault(options.client_host_count, 1);
   if (options.trace_directory.empty()) SizeLoad(*profile, machine, options, notes);

@@ -6,6 +6,8 @@
 #include <limits>
 #include <nlohmann/json.hpp>
 
+#include "bench/combined_fault_report.h"
+#include "bench/latency_distribution.h"
 #include "bench/link_report.h"
 #include "bench/statistics.h"
 #include "common/units.h"
@@ -14,13 +16,6 @@ namespace stripecache {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using SampleList = std::vector<const Sample*>;
-
-double ToMilliseconds(Duration duration) { return std::round(ToSeconds(duration) * 1e6) / 1e3; }
-
-size_t CountOutcome(const SampleList& samples, SampleOutcome outcome) {
-  return std::ranges::count(samples, outcome, &Sample::outcome);
-}
 
 uint64_t SumTransferredBytes(const SampleList& samples, TimePoint end_time = TimePoint::max()) {
   uint64_t size_bytes = 0;
@@ -31,42 +26,6 @@ uint64_t SumTransferredBytes(const SampleList& samples, TimePoint end_time = Tim
   }
   return size_bytes;
 }
-
-// The times between two instants of each sample. A call without an answer has infinite latency.
-class LatencyDistribution {
- public:
-  explicit LatencyDistribution(const SampleList& samples,
-                               TimePoint Sample::*from = &Sample::scheduled_time,
-                               TimePoint Sample::*to = &Sample::verified_time) {
-    for (const Sample* sample : samples) {
-      const bool is_answered = sample->outcome < SampleOutcome::kRefused;
-      latencies_ms_.push_back(is_answered ? ToMilliseconds(sample->*to - sample->*from)
-                                          : kInfiniteLatency);
-    }
-    std::ranges::sort(latencies_ms_);
-  }
-
-  double GetQuantileMs(double quantile) const { return GetQuantile(latencies_ms_, quantile); }
-
-  Json GetSummary() const {
-    return {{"count", latencies_ms_.size()},   {"p50_ms", GetQuantileMs(0.5)},
-            {"p90_ms", GetQuantileMs(0.9)},    {"p99_ms", GetQuantileMs(0.99)},
-            {"p999_ms", GetQuantileMs(0.999)}, {"max_ms", GetQuantileMs(1)}};
-  }
-
-  // Returns five points for each power of ten of the tail probability.
-  Json GetCurve() const {
-    Json curve = Json::array();
-    for (int i = 0; std::pow(10, i / 5.0) <= static_cast<double>(latencies_ms_.size()); ++i) {
-      const double quantile = 1 - std::pow(10, -i / 5.0);
-      curve.push_back({{"quantile", quantile}, {"latency_ms", GetQuantileMs(quantile)}});
-    }
-    return curve;
-  }
-
- private:
-  std::vector<double> latencies_ms_;
-};
 
 class ReportBuilder {
  public:
@@ -118,11 +77,15 @@ class ReportBuilder {
       }
     }
     if (measurement_.node_pss_bytes > 0 && options_.trace_directory.empty() &&
-        !options_.skip_preload) {
+        !options_.skip_preload && !options_.HasCombinedFaults()) {
       report["memory"]["node_pss_over_logical_bytes"] =
           DivideOrZero(measurement_.node_pss_bytes, measurement_.preloaded_bytes);
     }
-    if (options_.HasLinks()) report["link"] = BuildLinkReport(options_, measurement_);
+    if (options_.HasCombinedFaults()) {
+      report["combined_faults"] = BuildCombinedFaultReport(options_, measurement_);
+    } else if (options_.HasLinks()) {
+      report["link"] = BuildLinkReport(options_, measurement_);
+    }
     for (size_t i = 0; i < measurement_.hosts.size(); ++i)
       report["hosts"].push_back(DescribeHost(i));
     if (options_.reconnect) report["reconnect"] = DescribeCalls(reconnections_);
@@ -372,8 +335,9 @@ std::string FormatBenchReport(const Json& report) {
                                 FormatFields(link[name]["over_link_time"], {"p50", "p90", "p99"})));
   }
   append_line("preload", FormatFields(report["preload"], {"seconds", "errors"}));
-  append_line("faults", FormatFields(report["faults"], {"pause", "isolate", "kill", "kill_holders",
-                                                        "restart", "add", "drain", "failed"}));
+  append_line("faults",
+              FormatFields(report["faults"], {"pause", "isolate", "kill", "kill_holders", "restart",
+                                              "reload", "add", "drain", "failed"}));
   append_line("cpu", FormatFields(report["cpu"],
                                   {"us_per_operation", "seconds_per_gb", "client_seconds",
                                    "node_seconds", "controller_seconds", "machine_busy_cores"}));
@@ -387,6 +351,8 @@ std::string FormatBenchReport(const Json& report) {
   }
   append_line("balance", FormatFields(report.value("balance", Json()),
                                       {"sent_max_over_mean", "used_max_over_mean"}));
+  if (report.contains("combined_faults"))
+    text += FormatCombinedFaultReport(report["combined_faults"]);
   return text;
 }
 

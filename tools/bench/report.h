@@ -29,6 +29,7 @@ struct Measurement {
   TimePoint start_time;
   Duration scheduled_duration{0};
   double rate = 0;
+  size_t in_use_key_count = 0;  // See Workload.
   Duration preload_duration{0};
   uint64_t preloaded_bytes = 0;
   uint64_t preload_failure_count = 0;
@@ -45,7 +46,7 @@ struct Measurement {
   uint64_t max_node_peak_resident_bytes = 0;
   uint64_t client_pss_bytes = 0;
   std::vector<HostMeasurement> hosts;  // Empty unless the hosts have their own namespaces.
-  // Of the nodes that are up at the end. `sent_bytes` covers only the measurement.
+  // Of the nodes that are up at the end. The counters cover only the measurement.
   std::vector<NodeLoad> node_loads;
 
   std::vector<double> redundancy_factors;     // Indexed by key. Only if the profile has links.

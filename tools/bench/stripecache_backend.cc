@@ -1,4 +1,6 @@
 // Measures a stripecache cluster through the public client.
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
 #include <atomic>
 #include <random>
@@ -116,7 +118,9 @@ class StripecacheBackend : public Backend {
     std::map<std::string, NodeLoad> loads;
     for (const NodeReport& report : BuildClusterReport(*observation).nodes) {
       if (!report.statistics || report.node.state != NodeState::kUp) continue;
-      loads[report.node.node_id] = {report.statistics->sent_bytes, report.statistics->used_bytes};
+      const NodeStatistics& statistics = *report.statistics;
+      loads[report.node.node_id] = {statistics.sent_bytes, statistics.used_bytes,
+                                    absl::c_accumulate(statistics.eviction_counts, uint64_t{0})};
     }
     return loads;
   }
@@ -205,6 +209,7 @@ Result<std::unique_ptr<Backend>> CreateStripecacheBackend(const BenchOptions& op
   if (!options.address.empty()) return {std::make_unique<StripecacheBackend>(options, nullptr)};
   LocalClusterOptions cluster_options{.node_count = options.node_count,
                                       .memory_bytes = options.node_memory_bytes,
+                                      .rack_count = options.rack_count,
                                       .scale_divisor = options.scale_divisor,
                                       .network_delay = *options.network_delay,
                                       .node_arguments = options.server_arguments,

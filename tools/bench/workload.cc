@@ -10,6 +10,7 @@
 #include <numeric>
 #include <random>
 
+#include "bench/combined_faults.h"
 #include "bench/value_pattern.h"
 #include "common/text.h"
 #include "stripecache/client.h"
@@ -53,8 +54,6 @@ Result<std::vector<uint32_t>> GenerateSizes(const BenchOptions& options,
                               std::min(options.max_size_bytes, kMaxValueBytes - kTrailerBytes)));
   }
   std::vector<uint32_t> sizes(options.hot_object_count, options.max_size_bytes);
-  const auto min_size = static_cast<double>(options.min_size_bytes);
-  const double size_ratio = static_cast<double>(options.max_size_bytes) / min_size;
   double quantile = 0.5;
   uint64_t total_bytes = 0;
   do {
@@ -64,7 +63,7 @@ Result<std::vector<uint32_t>> GenerateSizes(const BenchOptions& options,
                        options.logical_bytes, kMaxKeyCount, options.max_size_bytes);
     }
     if (files.empty()) {
-      sizes.push_back(std::lround(min_size * std::pow(size_ratio, quantile)));
+      sizes.push_back(GetLogUniformSize(options, quantile));
     } else {
       const auto& file = files[static_cast<size_t>(quantile * static_cast<double>(files.size()))];
       files_by_key[FormatKey(options, sizes.size())] = file;
@@ -137,10 +136,8 @@ Result<std::vector<ScheduledOperation>> GenerateOperations(const BenchOptions& o
 }
 
 std::vector<ScheduledFault> GenerateFaults(const BenchOptions& options) {
-  std::vector<int> node_indexes(options.node_count - options.drained_node_count);
-  std::iota(node_indexes.begin(), node_indexes.end(), 0);
-  std::shuffle(node_indexes.begin(), node_indexes.end(), std::mt19937_64(options.seed));
-
+  std::vector<int> node_indexes =
+      ShuffleNodes(options.node_count - options.drained_node_count, options.seed);
   std::vector<ScheduledFault> faults;
   for (int i = 0; i < options.killed_node_count; ++i) {
     faults.push_back({*options.event_time, FaultAction::kKill, node_indexes.back()});
@@ -152,20 +149,38 @@ std::vector<ScheduledFault> GenerateFaults(const BenchOptions& options) {
     if (count > 0) faults.push_back({*options.event_time, action, count});
   }
 
-  // Evenly spaced starts keep the mean number of paused nodes exact, even when it is below 1.
-  const double pause_rate =
-      options.paused_fraction * options.node_count / ToSeconds(options.pause_duration);
-  for (int i = 0; i < pause_rate * ToSeconds(options.duration); ++i) {
-    const Duration start(std::llround(i / pause_rate * 1e9));
-    const int node_index = node_indexes[i % node_indexes.size()];
-    faults.push_back({start, FaultAction::kPause, node_index});
-    faults.push_back({start + options.pause_duration, FaultAction::kResume, node_index});
-  }
+  SchedulePauses(options, node_indexes, 0s, faults);
   std::ranges::stable_sort(faults, {}, &ScheduledFault::time);
   return faults;
 }
 
 }  // namespace
+
+uint32_t GetLogUniformSize(const BenchOptions& options, double quantile) {
+  const auto min_size = static_cast<double>(options.min_size_bytes);
+  const double size_ratio = static_cast<double>(options.max_size_bytes) / min_size;
+  return std::lround(min_size * std::pow(size_ratio, quantile));
+}
+
+std::vector<int> ShuffleNodes(int node_count, uint64_t seed) {
+  std::vector<int> node_indexes(node_count);
+  std::iota(node_indexes.begin(), node_indexes.end(), 0);
+  std::shuffle(node_indexes.begin(), node_indexes.end(), std::mt19937_64(seed));
+  return node_indexes;
+}
+
+void SchedulePauses(const BenchOptions& options, const std::vector<int>& node_indexes,
+                    Duration start_time, std::vector<ScheduledFault>& faults) {
+  // Evenly spaced starts keep the mean number of paused nodes exact, even when it is below 1.
+  const double pause_rate =
+      options.paused_fraction * options.node_count / ToSeconds(options.pause_duration);
+  for (int i = 0; i < pause_rate * ToSeconds(options.duration - start_time); ++i) {
+    const Duration start = start_time + Duration(std::llround(i / pause_rate * 1e9));
+    const int node_index = node_indexes[i % node_indexes.size()];
+    faults.push_back({start, FaultAction::kPause, node_index});
+    faults.push_back({start + options.pause_duration, FaultAction::kResume, node_index});
+  }
+}
 
 std::string_view GetOperationName(OperationType type) {
   static constexpr std::array kNames = {"get", "set", "delete"};
@@ -173,8 +188,8 @@ std::string_view GetOperationName(OperationType type) {
 }
 
 std::string_view GetFaultActionName(FaultAction action) {
-  static constexpr std::array kNames = {"pause", "resume", "kill",  "restart",     "isolate",
-                                        "heal",  "add",    "drain", "kill_holders"};
+  static constexpr std::array kNames = {"pause", "resume", "kill", "restart", "isolate",
+                                        "heal",  "reload", "add",  "drain",   "kill_holders"};
   return kNames.at(static_cast<size_t>(action));
 }
 
@@ -191,7 +206,7 @@ uint64_t FindMaxSize(const Workload& workload) {
 std::string GetFirstKey(const BenchOptions& options) { return FormatKey(options, 0); }
 
 Result<Workload> GenerateWorkload(const BenchOptions& options) {
-  Workload workload{.faults = GenerateFaults(options), .duration = options.duration};
+  Workload workload{.duration = options.duration};
   ASSIGN_OR_RETURN(const std::vector<uint32_t> sizes, GenerateSizes(options, workload.files));
   workload.rate = options.link_load > 0 ? ConvertLoadToRate(options, sizes) : options.rate;
   ASSIGN_OR_RETURN(workload.operations, GenerateOperations(options, workload.rate, sizes));
@@ -200,6 +215,11 @@ Result<Workload> GenerateWorkload(const BenchOptions& options) {
     if (!options.skip_preload) {
       workload.preload.push_back({0s, OperationType::kSet, key_index, sizes[key_index]});
     }
+  }
+  if (options.HasCombinedFaults()) {
+    AddCombinedFaults(options, workload);
+  } else {
+    workload.faults = GenerateFaults(options);
   }
   return workload;
 }

@@ -35,6 +35,7 @@ enum class FaultAction : uint8_t {
   kRestart,
   kIsolate,
   kHeal,
+  kReload,
   // The operand is a node count.
   kAdd,
   kDrain,        // The nodes with the highest indexes.
@@ -54,6 +55,12 @@ struct ScheduledFault {
   bool operator==(const ScheduledFault&) const = default;
 };
 
+// A label of the plot.
+struct FaultEvent {
+  Duration time{0};
+  std::string label;
+};
+
 struct Workload {
   std::vector<std::string> keys;  // Hot objects come first.
   ValueFileMap files;
@@ -66,10 +73,23 @@ struct Workload {
   // The trace's host_index of each host, ascending. Empty if the trace names no host or process.
   std::vector<uint32_t> host_labels;
   int processes_per_host = 0;  // 0 lets any process of a host issue the host's operations.
+  // These two are for the profile combined-faults. The keys in use come first.
+  size_t in_use_key_count = 0;
+  std::vector<FaultEvent> events;
 };
 
 // Returns the largest size of any operation, and at least 1.
 uint64_t FindMaxSize(const Workload& workload);
+
+// `quantile` is from 0 to 1.
+uint32_t GetLogUniformSize(const BenchOptions& options, double quantile);
+
+// Returns the indexes below `node_count` in a random order.
+std::vector<int> ShuffleNodes(int node_count, uint64_t seed);
+
+// Appends the pauses of options.paused_fraction from `start_time` on, on `node_indexes` in turn.
+void SchedulePauses(const BenchOptions& options, const std::vector<int>& node_indexes,
+                    Duration start_time, std::vector<ScheduledFault>& faults);
 
 // The first key of every generated workload.
 std::string GetFirstKey(const BenchOptions& options);

@@ -1,4 +1,5 @@
 // The `bench` subcommand.
+#include <absl/strings/str_split.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -150,10 +151,6 @@ std::vector<Option> AddProfileOptions(Command& command, BenchOptions& options) {
           .SetValueName("DIR"),
       command.AddOption("--key-prefix", &options.key_prefix,
                         "Start of each key; concurrent runs need different ones"),
-      command.AddOption("--ratio", &options.ratio, "Ratio of gets to sets")
-          .SetValueName("GETS:SETS"),
-      command.AddOption("--duration", &options.duration, "Length of the measurement"),
-      command.AddOption("--warm-up", &options.warm_up, "Untimed load before the measurement"),
       command.AddSizeOption("--logical-bytes", &options.logical_bytes, "Total size of the objects"),
       command.AddSizeOption("--min-size", &options.min_size_bytes, "Smallest object"),
       command.AddSizeOption("--max-size", &options.max_size_bytes, "Largest object"),
@@ -192,6 +189,40 @@ std::vector<Option> AddProfileOptions(Command& command, BenchOptions& options) {
   };
 }
 
+// Adds the options whose defaults differ in the profile combined-faults, and its own. Returns a
+// function that completes `options` after parsing.
+std::function<Status()> AddPeriodOptions(Command& command, Option trace, BenchOptions& options) {
+  const Option ratio = command.AddOption("--ratio", &options.ratio, "Ratio of gets to sets")
+                           .SetValueName("GETS:SETS");
+  const Option duration =
+      command.AddOption("--duration", &options.duration, "Length of the measurement");
+  const Option warm_up =
+      command.AddOption("--warm-up", &options.warm_up, "Untimed load before the measurement");
+  for (Option option : {ratio, duration, warm_up}) option.ExcludeOption(trace);
+  const auto names = std::make_shared<std::string>();
+  const Option faults =
+      command
+          .AddOption("--faults", names.get(),
+                     "Combined faults: some of pause,upgrade,backfill,rack,join (default: all)")
+          .SetValueName("NAME,...");
+  const Option plot = command
+                          .AddOption("--plot", &options.plot_file,
+                                     "Combined faults: draw latency and misses in this SVG file")
+                          .SetValueName("FILE");
+  return [=, &options]() -> Status {
+    if (!options.HasCombinedFaults()) {
+      if (!faults.IsPresent() && !plot.IsPresent()) return {};
+      return {StatusCode::kInvalidArgument,
+              "--faults and --plot require --profile combined-faults"};
+    }
+    if (faults.IsPresent()) options.combined_faults = absl::StrSplit(*names, ',');
+    if (!ratio.IsPresent()) options.ratio = "100:1";
+    if (!duration.IsPresent()) options.duration = 120s;
+    if (!warm_up.IsPresent()) options.warm_up = 10s;
+    return {};
+  };
+}
+
 void AddLoadOptions(Command& command, BenchOptions& options) {
   const Option threads =
       command.AddOption("--threads", &options.thread_count, "Limit on concurrent calls")
@@ -227,8 +258,9 @@ void DefineBenchCommand(Command command) {
           .SetValueName("DIR");
   const Option profile =
       command.AddOption("--profile", &options->profile, "Cluster and workload to start from")
-          .SetChoices({"scaled", "full-size", "network", "large"});
+          .SetChoices({"scaled", "full-size", "network", "large", "combined-faults"});
   for (Option option : AddProfileOptions(command, *options)) option.ExcludeOption(trace);
+  const auto complete_period_options = AddPeriodOptions(command, trace, *options);
   const Option address =
       command
           .AddOption("--address", &options->address,
@@ -245,7 +277,8 @@ void DefineBenchCommand(Command command) {
       .SetValueName("COMMAND");
   command.SetAction([=]() -> Status {
     RETURN_IF_ERROR(complete_network_options());
-    if (trace.IsPresent() && !options->HasLinks()) {
+    RETURN_IF_ERROR(complete_period_options());
+    if (trace.IsPresent() && options->profile != "network") {
       if (profile.IsPresent()) {
         return MakeError(StatusCode::kInvalidArgument,
                          "--trace excludes every --profile except network");

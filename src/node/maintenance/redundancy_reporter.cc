@@ -105,6 +105,7 @@ void RedundancyReporter::StartSurvey(QueryIterator query, const GroupReachabilit
     nodes.push_back({member, is_reachable, is_member ? HolderState::kVoter : HolderState::kGone});
   }
   const int expected_reply_count = CountReachableNodes(nodes);
+  query->surveyed_groups[group] = reachability;
   query->surveys.try_emplace(
       group, context_, group, std::move(nodes),
       GroupSurvey::Options{.call_timeout = context_.options.maintenance.status_timeout * 3 / 4,
@@ -116,23 +117,38 @@ void RedundancyReporter::StartSurvey(QueryIterator query, const GroupReachabilit
         const bool is_outdated =
             !context_.groups.IsVoter(group) ||
             (query->requires_same_epoch && epoch != context_.groups.GetEpoch(group));
-        query->total.Add(is_outdated ? RedundancySummary{.unsurveyed_group_count = 1}
-                                     : SummarizeSurvey(result, expected_reply_count));
+        RedundancySummary summary = is_outdated ? RedundancySummary{.unsurveyed_group_count = 1}
+                                                : SummarizeSurvey(result, expected_reply_count);
+        const GroupReachability queried = query->surveyed_groups.extract(group).mapped();
+        // Every holder has answered the caller, so a silent one is busy, and has lost nothing.
+        if (!query->requires_same_epoch && queried.unreachable.empty() &&
+            summary.degraded_object_count > 0 &&
+            CountReachableNodes(result.nodes) < expected_reply_count) {
+          summary = SummarizeUnknownGroup(queried);
+        }
+        query->total.Add(summary);
         query->surveys.erase(group);
         AdvanceQuery(query);
       });
 }
 
+RedundancySummary RedundancyReporter::SummarizeUnknownGroup(
+    const GroupReachability& reachability) const {
+  // Most objects of a group have a chunk on any one of its members.
+  const uint64_t degraded_count =
+      reachability.unreachable.empty()
+          ? get_last_summary_(reachability.group)
+                .value_or(RedundancySummary())
+                .degraded_object_count
+          : context_.store.GetSummary(reachability.group).objects.object_count;
+  return {.degraded_object_count = degraded_count, .unsurveyed_group_count = 1};
+}
+
 void RedundancyReporter::FinishQuery(QueryIterator query) {
-  const auto add_unsurveyed = [&](GroupIndex group) {
-    query->total.Add(
-        {.degraded_object_count = context_.store.GetSummary(group).objects.object_count,
-         .unsurveyed_group_count = 1});
-  };
-  for (const GroupReachability& reachability : query->remaining_groups) {
-    add_unsurveyed(reachability.group);
-  }
-  for (const auto& [group, survey] : query->surveys) add_unsurveyed(group);
+  for (const GroupReachability& reachability : query->remaining_groups)
+    query->total.Add(SummarizeUnknownGroup(reachability));
+  for (const auto& [group, reachability] : query->surveyed_groups)
+    query->total.Add(SummarizeUnknownGroup(reachability));
   query->responder.SendReply(query->total);
   queries_.erase(query);
 }

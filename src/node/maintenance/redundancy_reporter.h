@@ -25,6 +25,7 @@ class RedundancyReporter {
     bool requires_same_epoch = false;
     std::vector<Member> successors;
     std::map<GroupIndex, GroupSurvey> surveys;
+    std::map<GroupIndex, GroupReachability> surveyed_groups;  // Those of `surveys`.
     RedundancySummary total;
     Handle timer;
   };
@@ -34,6 +35,8 @@ class RedundancyReporter {
   // Returns the group's summary if it needs no survey.
   std::optional<RedundancySummary> GetKnownSummary(const GroupReachability& reachability) const;
   void StartSurvey(QueryIterator query, const GroupReachability& reachability);
+  // For a group whose survey has failed.
+  RedundancySummary SummarizeUnknownGroup(const GroupReachability& reachability) const;
   void FinishQuery(QueryIterator query);
 
   NodeContext& context_;

@@ -86,6 +86,17 @@ TEST_F(RepairTest, DegradedCountIsExactFromTheKillUntilTheRepair) {
   EXPECT_EQ(nodes[1]->GetMaintenance().GetRedundancy().min_redundancy, 3);
 }
 
+TEST_F(RepairTest, LateHolderMakesRedundancyUnknownAndNoObjectDegraded) {
+  StartNodes();
+  SaveObjects(10);
+  processes[15]->Pause();
+  const GroupReachability all_reachable{0, configuration.epoch};
+  const RedundancySummary summary =
+      client.CallAndWait(GetMember(0).address, GetRedundancyRequest{{all_reachable}}).reply;
+  EXPECT_EQ(summary.degraded_object_count, 0);
+  EXPECT_EQ(summary.unsurveyed_group_count, 1);
+}
+
 TEST_F(RepairTest, RedundancyIsUnknownIfOnlyTheSurveyorCannotReachTheHolders) {
   StartNodes();
   SaveObjects(10);
