@@ -23,10 +23,12 @@ constexpr Duration kNameRefreshInterval = 5s;
 struct FormationArguments {
   FormClusterRequest request;
   int parity_chunk_count = ClusterParameters().parity_chunk_count;
+  std::optional<Option> groups_option;
 
   FormClusterRequest BuildRequest() const {
     FormClusterRequest result = request;
     result.parameters.parity_chunk_count = static_cast<uint8_t>(parity_chunk_count);
+    result.has_default_group_count = !groups_option->IsPresent();
     return result;
   }
 };
@@ -82,8 +84,10 @@ Result<std::vector<ResolvedName>> ResolveControllers(const ControllerArguments& 
 }
 
 Status RunController(const ControllerArguments& arguments) {
-  ControllerOptions options{.configured_parameters = arguments.formation.BuildRequest().parameters,
-                            .failure_detection = arguments.failure_detection};
+  ControllerOptions options{
+      .configured_parameters = arguments.formation.BuildRequest().parameters,
+      .has_configured_group_count = arguments.formation.groups_option->IsPresent(),
+      .failure_detection = arguments.failure_detection};
   if (arguments.formation.request.node_count > 0)
     options.formation = arguments.formation.BuildRequest();
   std::signal(SIGHUP, SIG_IGN);  // It reloads a node, whose program has the same name.
@@ -132,7 +136,9 @@ void AddClusterParameterOptions(Command& command, FormationArguments& arguments)
   ClusterParameters& parameters = arguments.request.parameters;
   command.AddOption("--parity", &arguments.parity_chunk_count, "Parity chunks (m) of a new cluster")
       .SetRange(0, (kMaxSlotCount - 1) >> 1);
-  command.AddOption("--groups", &parameters.group_count, "Placement groups of a new cluster");
+  arguments.groups_option = command.AddOption(
+      "--groups", &parameters.group_count,
+      "Placement groups of a new cluster; without it, up to 4096 for nodes of over 2 GB");
   command.AddOption("--scale-divisor", &parameters.scale_divisor,
                     "Divisor of the size thresholds that choose k in a new cluster");
 }

@@ -82,6 +82,7 @@ Status Controller::EnableFormation(const FormClusterRequest& request) {
   RETURN_IF_ERROR(
       ValidateControllerOptions({.formation = request, .max_slot_count = options_.max_slot_count}));
   options_.formation = request;
+  if (options_.has_configured_group_count) options_.formation->has_default_group_count = false;
   return {};
 }
 

@@ -45,6 +45,7 @@ struct ControllerOptions {
   std::optional<FormClusterRequest> formation;
   // From the controller's own options. A FormClusterRequest must repeat those that are no defaults.
   ClusterParameters configured_parameters;
+  bool has_configured_group_count = false;
   // N of a cluster that has enough nodes. Simulations lower it.
   uint32_t max_slot_count = kMaxSlotCount;
   // The table that the listener uses. If null, the controller creates one.

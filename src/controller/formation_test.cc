@@ -26,6 +26,16 @@ TEST_F(FormationTest, WaitsForTheStatedNodeCount) {
   EXPECT_LE(GetStatus().max_slots_per_rack, 3);
 }
 
+TEST_F(FormationTest, DefaultGroupCountFollowsTheSmallestNode) {
+  EXPECT_EQ(ChooseGroupCount(64 * kMiB), 1024);
+  EXPECT_EQ(ChooseGroupCount(96 * kGiB), 4096);
+  options.formation = {3, {.parity_chunk_count = 1}, /*has_default_group_count=*/true};
+  StartController(stored_state);
+  for (const uint64_t memory_bytes : {5 * kGiB, 3 * kGiB, 5 * kGiB}) AddNode(memory_bytes);
+  ASSERT_TRUE(WaitUntil([&] { return GetStatus().is_formed; }));
+  EXPECT_EQ(FetchMap().groups.size(), 2048);
+}
+
 TEST_F(FormationTest, EmptyStoreStartsNoClusterImplicitly) {
   StartController(stored_state);
   while (nodes.size() < 16) AddNode();

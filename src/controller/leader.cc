@@ -337,6 +337,10 @@ void Leader::FormCluster() {
     }
   }
   if (input.nodes.size() < options_.formation->node_count) return;
+  if (options_.formation->has_default_group_count) {
+    map.parameters.group_count = ChooseGroupCount(
+        std::ranges::min(input.nodes, {}, &PlannerNode::memory_bytes).memory_bytes);
+  }
   input.slot_count = std::min<size_t>(input.nodes.size(), options_.max_slot_count);
   const Result<ZonePolicy> policy =
       ChooseZonePolicy(zones, map.parameters, options_.max_slot_count);

@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include <bit>
+
 namespace stripecache {
 namespace {
 
@@ -44,6 +46,13 @@ void UpdateNode(std::vector<NodeInfo>& nodes, NodeInfo node) {
   } else {
     nodes.insert(position, std::move(node));
   }
+}
+
+uint32_t ChooseGroupCount(uint64_t node_memory_bytes) {
+  // A group costs a node up to 3.5 kB, and 1,000 nodes need 4,096 to repair in parallel. See
+  // journal/group-count.md.
+  constexpr uint64_t kMemoryBytesPerGroup = 1'000'000;
+  return std::bit_floor(std::clamp<uint64_t>(node_memory_bytes / kMemoryBytesPerGroup, 1024, 4096));
 }
 
 size_t GetMinSlotCount(const ClusterParameters& parameters) {

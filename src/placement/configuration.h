@@ -17,6 +17,9 @@ bool IsValidConfiguration(const GroupConfiguration& configuration);
 // Adds `node` to `nodes`, which are sorted by node_id, or replaces the entry that has its node_id.
 void UpdateNode(std::vector<NodeInfo>& nodes, NodeInfo node);
 
+// Returns the default group count of a new cluster whose smallest node has `node_memory_bytes`.
+uint32_t ChooseGroupCount(uint64_t node_memory_bytes);
+
 // Returns the lowest N, 2m+1.
 size_t GetMinSlotCount(const ClusterParameters& parameters);
 

@@ -101,8 +101,10 @@ struct FormClusterRequest {
 
   uint32_t node_count = 0;
   ClusterParameters parameters;  // The controller chooses cluster_id.
+  // The controller replaces parameters.group_count with the result of ChooseGroupCount.
+  bool has_default_group_count = false;
 
-  STRIPECACHE_FIELDS(node_count, parameters)
+  STRIPECACHE_FIELDS(node_count, parameters, kAppended, has_default_group_count)
   std::string DescribeAction() const {
     return fmt::format("a new cluster of {} nodes", node_count);
   }

@@ -11,6 +11,12 @@
 #include "protocol/record_copies.h"
 
 namespace stripecache {
+namespace {
+
+// For each interval. Larger batches would delay the gets of a node that coordinates 256 groups.
+constexpr int kIdleBatchCount = 16;
+
+}  // namespace
 
 ProbeReply DescribeGroup(const NodeContext& context, const UploadTracker& uploads,
                          const GroupHeader& header) {
@@ -230,7 +236,8 @@ std::optional<std::vector<std::string>> GroupCoordinator::CollectMisplacedKeys()
 }
 
 void GroupCoordinator::StartSurvey() {
-  if (state_->settled_signature == ComputeSignature()) return FinishRound(Duration::max());
+  if (state_->settled_signature == ComputeSignature())
+    return FinishRound(Duration::max(), /*is_idle=*/true);
 
   const MaintenanceOptions& options = context_.options.maintenance;
   GroupSurvey::Options survey_options{options.call_timeout, options.max_assigned_task_count};
@@ -415,14 +422,21 @@ Duration GroupCoordinator::EstimateWorkTime(const SurveyResult& result) const {
                                  factor * (context_.environment.GetTime() - state_->survey_time)));
 }
 
-void GroupCoordinator::FinishRound(Duration work_time) {
+void GroupCoordinator::FinishRound(Duration work_time, bool is_idle) {
   state_->is_round_running = false;
   if (state_->has_loss_since_round) work_time = 0s;
   // The probe has announced state_->interval. After a longer one, another member would take over.
   state_->interval = std::min(
       state_->interval, std::max(work_time, context_.options.maintenance.busy_round_interval));
   // The jitter staggers the groups.
-  ScheduleRound(state_->interval - DrawDuration(state_->interval / 3));
+  Duration delay = state_->interval - DrawDuration(state_->interval / 3);
+  if (is_idle) {
+    // Idle rounds cost only their messages, so those of a node start together and share them.
+    const uint64_t period = std::max<int64_t>(state_->interval.count() / kIdleBatchCount, 1);
+    const uint64_t start = (context_.environment.GetTime() + delay).time_since_epoch().count();
+    delay -= Duration((start + static_cast<uint64_t>(context_.self.incarnation) % period) % period);
+  }
+  ScheduleRound(delay);
 }
 
 uint64_t GroupCoordinator::ComputeSignature() const {

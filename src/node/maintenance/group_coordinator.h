@@ -106,7 +106,8 @@ class GroupCoordinator {
   void TombstoneIfConfirmed(const std::string& key, const Record& record);
   // Returns the time that the members need for the tasks of `result`.
   Duration EstimateWorkTime(const SurveyResult& result) const;
-  void FinishRound(Duration work_time);
+  // With `is_idle`, the round has found that nothing has changed since the last survey.
+  void FinishRound(Duration work_time, bool is_idle = false);
   uint64_t ComputeSignature() const;
   // Whether spares get the chunks of `peer`, which is an element of ActiveState::peers.
   bool IsMemberGone(const Peer& peer) const;
