@@ -408,6 +408,20 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
   return can_complete ? std::optional(std::move(proposal)) : std::nullopt;
 }
 
+bool ChangeScheduler::CanPostpone(const Proposal& proposal) const {
+  const GroupConfiguration& configuration = drivers_[proposal.group].GetConfiguration();
+  const auto is_absent = [&](IncarnationId node) { return !registry_.GetNode(node).IsReachable(); };
+  // A node that has inherited the chunks of the member repairs nothing.
+  const auto needs_repair = [&](const SlotChange& change) {
+    return change.reason == ChangeReason::kFailure && change.added &&
+           registry_.FindChunkOwner(*change.removed) != change.added;
+  };
+  return proposal.failure_count > 0 && !configuration.next && configuration.chunk_sources.empty() &&
+         CountMembers(configuration.current, is_absent) < parameters_.parity_chunk_count &&
+         absl::c_all_of(std::span(plan_[proposal.group]).first(proposal.change_count),
+                        needs_repair);
+}
+
 std::vector<Proposal> ChangeScheduler::TakeProposals() {
   capacity_.UpdateState(drivers_, plan_, environment_.GetTime());
   NodeCounts quotas = ComputeRebalanceQuotas();
@@ -427,7 +441,13 @@ std::vector<Proposal> ChangeScheduler::TakeProposals() {
     return left.failure_count > right.failure_count;
   });
   const size_t limit = std::max(kMinProposalsPerTick, proposals.size() / kBacklogDivisor);
-  proposals.resize(std::min({proposals.size(), limit, size_t{options_.max_changes_per_tick}}));
+  pacer_.AddCredit(registry_, options_.tick_interval);
+  size_t remaining_count = std::min<size_t>(limit, options_.max_changes_per_tick);
+  for (Proposal& proposal : std::exchange(proposals, {})) {
+    if (CanPostpone(proposal) && !pacer_.TryStartReplacement(slot_bytes_[proposal.group])) continue;
+    proposals.push_back(std::move(proposal));
+    if (--remaining_count == 0) break;
+  }
 
   for (const Proposal& proposal : proposals) {
     last_proposal_time_ = environment_.GetTime();

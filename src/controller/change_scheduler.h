@@ -9,6 +9,7 @@
 #include "controller/capacity_tracker.h"
 #include "controller/group_driver.h"
 #include "controller/node_registry.h"
+#include "controller/replacement_pacer.h"
 #include "controller/zone_tracker.h"
 #include "placement/slot_planner.h"
 
@@ -75,6 +76,8 @@ class ChangeScheduler {
   bool IsRemovalOverdue(GroupIndex group) const;
   std::optional<Proposal> BuildProposal(GroupIndex group, NodeCounts& quotas,
                                         NodeCounts& transfer_counts) const;
+  // Returns whether the proposal only replaces failed members, and the group has some margin.
+  bool CanPostpone(const Proposal& proposal) const;
   bool IsReachable(const Member& member) const;
 
   Environment& environment_;
@@ -84,6 +87,7 @@ class ChangeScheduler {
   const std::vector<GroupDriver>& drivers_;
   CapacityTracker capacity_{options_.failure_detection, registry_};
   ZoneTracker zones_{options_, parameters_, registry_, capacity_};
+  ReplacementPacer pacer_;
   std::optional<PlannerInput> planned_input_;
   // By group: whether its ZoneLayout differs from that of its members' zones and the policy.
   std::vector<bool> is_layout_outdated_;

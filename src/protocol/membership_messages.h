@@ -60,6 +60,7 @@ struct SelfReport {
   std::optional<UsageSample> usage;      // Only in a heartbeat, and if the cluster has namespaces.
   bool accepts_map_deltas = false;       // It implements ConfigurationDelta and MapForwarder.
   bool needs_direct_map_update = false;  // Its distributor has failed or lags.
+  uint64_t repair_bytes_per_second = 0;
 
   STRIPECACHE_FIELDS(node, cluster_id, promised_term, map_version, is_stopping,
                      max_stripe_chunk_count, kAppended, max_feature_level, feature_level,
@@ -67,7 +68,7 @@ struct SelfReport {
                      memory, is_draining, kAppended, predecessors, kAppended, crash_id, kAppended,
                      has_relay, kAppended, has_suspended_groups, kAppended, access_digest,
                      kAppended, saved_feature_level, kAppended, usage, kAppended,
-                     accepts_map_deltas, needs_direct_map_update)
+                     accepts_map_deltas, needs_direct_map_update, repair_bytes_per_second)
 };
 
 struct HeartbeatReply {

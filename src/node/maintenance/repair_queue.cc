@@ -22,22 +22,33 @@ bool IsTaskValid(const RestoreTask& task) {
          std::ranges::all_of(task.other_receivers, is_missing);
 }
 
+uint64_t GetNominalRate(const NodeOptions& options) {
+  const uint64_t configured_rate = options.maintenance.repair_bytes_per_second;
+  return configured_rate > 0 ? configured_rate : options.memory_bytes / 256;
+}
+
 }  // namespace
+
+uint64_t GetRepairRate(const NodeOptions& options) {
+  const bool is_default = options.maintenance.repair_bytes_per_second == 0;
+  return std::max<uint64_t>(GetNominalRate(options), is_default ? 64'000'000 : 0);
+}
 
 Duration GetRepairCost(const NodeOptions& options, size_t read_count, uint64_t size_bytes) {
   // A node with a high rate reaches it with any chunks of at least this size.
   constexpr uint64_t kMinChargedBytes = 32 * kKiB;
   const MaintenanceOptions& limits = options.maintenance;
-  const bool is_default = limits.repair_bytes_per_second == 0;
-  const uint64_t nominal_rate =
-      is_default ? options.memory_bytes / 256 : limits.repair_bytes_per_second;
-  const uint64_t bytes_per_second = std::max<uint64_t>(nominal_rate, is_default ? 64'000'000 : 0);
-  const uint64_t chunk_rate = nominal_rate / kMinChargedBytes;
+  const uint64_t chunk_rate = GetNominalRate(options) / kMinChargedBytes;
   constexpr uint64_t kSecond = Duration(1s).count();
   return Duration(std::max(
       {read_count > 0 ? kSecond / std::max(limits.restored_chunks_per_second, chunk_rate) : 0,
        kSecond * read_count / std::max(limits.repair_chunk_reads_per_second, chunk_rate),
-       kSecond * size_bytes / bytes_per_second}));
+       kSecond * size_bytes / GetRepairRate(options)}));
+}
+
+Duration GetRepairCost(const NodeOptions& options, const RestoreTask& task) {
+  const size_t read_count = std::min<size_t>(task.holders.size(), task.stripe.data_chunk_count);
+  return GetRepairCost(options, read_count, read_count * task.stripe.GetChunkSize());
 }
 
 RepairQueue::RepairQueue(NodeContext& context, RestoreAllocator& allocator,
@@ -55,6 +66,15 @@ RepairQueue::RepairQueue(NodeContext& context, RestoreAllocator& allocator,
         FreeDuplicate(notice.header, notice.duplicate);
         responder.SendReply({});
       });
+}
+
+Duration RepairQueue::EstimateQueuedTime() const {
+  // A coordinator waits for half of the result, and no longer than idle_round_interval.
+  const Duration max_time = 2 * context_.options.maintenance.idle_round_interval;
+  Duration time{0};
+  for (auto entry = queue_.begin(); entry != queue_.end() && time < max_time; ++entry)
+    time += GetRepairCost(context_.options, entry->second.task);
+  return time;
 }
 
 bool RepairQueue::IsStalled() const {

@@ -15,9 +15,13 @@
 
 namespace stripecache {
 
+// Returns the limit on the bytes that the node reads for repair.
+uint64_t GetRepairRate(const NodeOptions& options);
+
 // Returns how long one task's `read_count` chunk reads, of `size_bytes` in total, take at the rate
 // limits.
 Duration GetRepairCost(const NodeOptions& options, size_t read_count, uint64_t size_bytes);
+Duration GetRepairCost(const NodeOptions& options, const RestoreTask& task);
 
 // A task whose holder fails is repeated once without that holder. Otherwise, a task that fails or
 // does not fit is forgotten, because the group's next round assigns it again.
@@ -29,6 +33,8 @@ class RepairQueue {
 
   // See MemoryReport::is_stalled.
   bool IsStalled() const;
+  // See ProbeReply::queued_repair_time.
+  Duration EstimateQueuedTime() const;
   // See ProbeReply::has_failed_reads.
   bool HasFailedReads() const { return context_.environment.GetTime() < failed_reads_end_time_; }
   // Whether this node has lately reached too few holders for its tasks, in several rounds.

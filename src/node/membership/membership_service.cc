@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/maintenance/memory_report.h"
+#include "node/maintenance/repair_queue.h"
 #include "node/membership/group_table.h"
 #include "node/namespaces/usage_estimator.h"
 #include "node/node_options.h"
@@ -98,7 +99,8 @@ SelfReport MembershipService::BuildReport() const {
                                : std::nullopt,
           .saved_feature_level = configurations_.GetDurableState().GetFeatureLevel(),
           .accepts_map_deltas = true,
-          .needs_direct_map_update = forwarder_.NeedsDirectUpdate()};
+          .needs_direct_map_update = forwarder_.NeedsDirectUpdate(),
+          .repair_bytes_per_second = GetRepairRate(options)};
 }
 
 const Address& MembershipService::GetControllerAddress() const {
