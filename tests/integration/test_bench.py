@@ -156,6 +156,8 @@ def test_peer_with_three_copies_survives_a_pause_and_a_kill(programs, arguments)
         (["--trace=absent"], "absent/trace.csv"),
         (["--trace=absent", "--profile=scaled"], "excludes"),
         (["--directory=absent"], "absent"),
+        (["--plot=run.svg"], "require --profile combined-faults"),
+        (["--profile=combined-faults", "--faults=rack,flood"], "'flood'"),
         (["--link-rate=1Gbit"], "require --profile network"),
         (["--profile=network", "--link-rate=10GB"], "--link-rate: '10GB' is not a rate"),
         (["--profile=network", "--link-load=0.5", "--saturate"], "--link-load excludes"),

@@ -9,6 +9,7 @@ import subprocess
 import sys
 from collections import defaultdict
 from pathlib import Path
+from xml.etree import ElementTree
 
 import pytest
 from test_bench import SMALL_LOAD, assert_every_call_succeeded, run_bench
@@ -44,6 +45,19 @@ def test_open_loop_with_faults_is_no_faster_than_the_link():
         assert report["link"][name]["over_link_time"]["p50"] > 0.9
     assert report["link"]["payload_over_useful_bytes"] > 0.99
     assert report["link"]["connections_per_server"] >= 1
+
+
+@requires_namespaces
+def test_combined_faults_give_a_report_and_a_plot(tmp_path):
+    cluster = ["--nodes=10", "--memory=40MB", "--min-size=4MiB", "--max-size=4MiB"]
+    load = ["--client-hosts=2", "--processes=2", "--threads=8", "--rate=5", "--timeout=60s"]
+    times = ["--warm-up=0s", "--duration=4s", "--faults=rack,backfill"]
+    plot = tmp_path / "run.svg"
+    report = run_bench("--profile=combined-faults", *cluster, *load, *times, f"--plot={plot}")
+    assert report["faults"] == {"pause": 1}
+    assert report["combined_faults"]["wrong"] == 0
+    assert report["combined_faults"]["with_faults"]["count"] > 0
+    assert "rack" in ElementTree.parse(plot).getroot().itertext()
 
 
 @requires_namespaces
