@@ -22,6 +22,9 @@ constexpr int kMaxReturnCount = 4;
 constexpr int kMaxRebalanceDelayFactor = 5;
 // After this time without any new change, a stalled node's slots move regardless of other limits.
 constexpr Duration kStallTimeout = 10s;
+// After a plan, nodes that join wait this long for each of its moves, so that planning takes about
+// a tenth of the controller's time while hundreds of nodes start.
+constexpr Duration kJoinDelayPerMove = 50us;
 // A completed plan that depends on the sizes of slots is repeated at this interval.
 constexpr Duration kReplanInterval = 5s;
 
@@ -190,6 +193,18 @@ void ChangeScheduler::AddReportedSizes(PlannerInput& input) {
   input.slot_bytes = slot_bytes_;
 }
 
+bool ChangeScheduler::CanDelayPlan(const PlannerInput& input) const {
+  // A plan with pending moves keeps the status at `rebalancing`.
+  if (!planned_input_ || pending_slot_counts_.empty() ||
+      environment_.GetTime() >= next_join_plan_time_ ||
+      input.nodes.size() <= planned_input_->nodes.size()) {
+    return false;
+  }
+  PlannerInput without_new_nodes = input;
+  without_new_nodes.nodes.resize(planned_input_->nodes.size());
+  return without_new_nodes == planned_input_;
+}
+
 void ChangeScheduler::UpdatePlan() {
   const TimePoint now = environment_.GetTime();
   if (!planned_input_) {
@@ -197,6 +212,8 @@ void ChangeScheduler::UpdatePlan() {
       zones_.ObserveConfiguration(driver.GetConfiguration());
   }
   PlannerInput input = BuildPlannerInput();
+  is_plan_delayed_ = CanDelayPlan(input);
+  if (is_plan_delayed_) return;
   const bool has_input_changed = input != planned_input_;
   if (has_input_changed) {
     planned_input_ = input;
@@ -232,16 +249,17 @@ void ChangeScheduler::UpdatePlan() {
     plan_[group].insert(plan_[group].begin(), inherited[group].begin(), inherited[group].end());
   }
   pending_slot_counts_.clear();
+  next_join_plan_time_ = now;
   for (const std::vector<SlotChange>& changes : plan_) {
+    next_join_plan_time_ += std::ssize(changes) * kJoinDelayPerMove;
     for (const SlotChange& change : changes) {
       if (change.added) ++pending_slot_counts_[change.added->incarnation];
     }
   }
 }
 
-size_t ChangeScheduler::GetPendingSlotCount(IncarnationId incarnation) const {
-  const auto count = pending_slot_counts_.find(incarnation);
-  return count == pending_slot_counts_.end() ? 0 : count->second;
+bool ChangeScheduler::HasPendingSlots(IncarnationId incarnation) const {
+  return is_plan_delayed_ || pending_slot_counts_.contains(incarnation);
 }
 
 bool ChangeScheduler::MayPlanBeOutdated() const {

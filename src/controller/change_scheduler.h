@@ -51,8 +51,8 @@ class ChangeScheduler {
   std::optional<MemberSet> ChooseMembersForReset(GroupIndex group, bool may_keep_absent) const;
 
   const SlotPlan& GetPlan() const { return plan_; }
-  // The slots that the plan has yet to give to `incarnation`.
-  size_t GetPendingSlotCount(IncarnationId incarnation) const;
+  // Whether the plan, or a delayed one, may still give slots to `incarnation`.
+  bool HasPendingSlots(IncarnationId incarnation) const;
   // Returns the state as of the last TakeProposals, for the reply to the node's heartbeat.
   CapacityState GetCapacityState(const NodeInfo& node) const { return capacity_.GetState(node); }
 
@@ -60,6 +60,8 @@ class ChangeScheduler {
   using NodeCounts = absl::flat_hash_map<IncarnationId, int>;
 
   PlannerInput BuildPlannerInput();
+  // Returns whether `input` only adds nodes, while the last plan is too recent for its size.
+  bool CanDelayPlan(const PlannerInput& input) const;
   // Sets the sizes of the slots and the capacities of the nodes.
   void AddReportedSizes(PlannerInput& input);
   // Gives the slots of dead members to the nodes that have their chunks, also in `groups`.
@@ -96,6 +98,8 @@ class ChangeScheduler {
   uint64_t plan_seed_ = 0;
   // Absent if the plan was made before all nodes had reported.
   std::optional<TimePoint> plan_time_;
+  TimePoint next_join_plan_time_;
+  bool is_plan_delayed_ = false;
   SlotPlan plan_;
   NodeCounts pending_slot_counts_;
   TimePoint last_proposal_time_ = environment_.GetTime();

@@ -248,7 +248,7 @@ void ClusterDriver::StartChanges() {
   }
   scheduler_.UpdatePlan();
   for (const RegisteredNode& node : registry_.GetNodes()) {
-    if (node.is_joining && scheduler_.GetPendingSlotCount(node.GetIncarnation()) == 0) {
+    if (node.is_joining && !scheduler_.HasPendingSlots(node.GetIncarnation())) {
       registry_.FinishJoin(node.GetIncarnation());
     }
   }

@@ -8,8 +8,8 @@ namespace {
 
 // Replacements create work for repair at most this many times as fast as the nodes complete it.
 constexpr double kMaxRateFactor = 8;
-// The slots of one node of 200 start within this time, so a single failure is not delayed.
-constexpr Duration kMaxCreditTime = 1s;
+// Bounds the first burst. It must be at least a tick.
+constexpr Duration kMaxCreditTime = 200ms;
 // The highest default k. One read of a stripe rebuilds all its missing chunks.
 constexpr double kReadBytesPerSlotByte = 10;
 

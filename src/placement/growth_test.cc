@@ -1,10 +1,10 @@
 // The load of the nodes after a cluster has grown. See journal/group-count.md.
 
-#include <absl/container/flat_hash_map.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
 #include <random>
+#include <set>
 
 #include "common/bytes.h"
 #include "placement/configuration.h"
@@ -25,7 +25,7 @@ class GrowthTest : public testing::Test {
 
   // Like the controller, plans again until nothing changes. Returns the first plan.
   SlotPlan ApplyPlans() {
-    const SlotPlan first_plan = PlanSlotChanges(input, groups, /*seed=*/1);
+    SlotPlan first_plan = PlanSlotChanges(input, groups, /*seed=*/1);
     for (SlotPlan plan = first_plan; !std::ranges::all_of(plan, &SlotPlan::value_type::empty);) {
       for (GroupIndex group = 0; group < groups.size(); ++group) {
         for (const SlotChange& change : plan[group]) ApplySlotChange(change, groups[group]);
@@ -65,32 +65,27 @@ class GrowthTest : public testing::Test {
 
 TEST_F(GrowthTest, DefaultClusterGrowsFrom16To1000NodesWithEvenLoadAndParallelRepair) {
   AddNodes(16);
-  groups = PlanNewGroups(
-      input, getenv("G") ? atoi(getenv("G")) : ChooseGroupCount(kNodeMemoryBytes), /*seed=*/1);
+  groups = PlanNewGroups(input, ChooseGroupCount(kNodeMemoryBytes), /*seed=*/1);
   for (const size_t node_count : {200, 1000}) {
     AddNodes(node_count);
-    const auto t = clock();
-    PlanSlotChanges(input, groups, 1);
-    printf("XX plan %zu: %.0f ms\n", node_count, (clock() - t) / 1e3);
+    size_t scanned_slot_count = 0;
+    size_t move_count = 0;
+    for (const auto& changes : PlanSlotChanges(input, groups, /*seed=*/1, &scanned_slot_count))
+      move_count += changes.size();
+    EXPECT_LE(scanned_slot_count, 40 * move_count);
     ApplyPlans();
   }
-  printf("XX imbalance %.3f %.3f\n", MeasureImbalance(3'800'000), MeasureImbalance(1'000'000));
   // A quarter of the objects of 60 TB, so the bytes of a node vary twice as much.
   EXPECT_LE(MeasureImbalance(1'000'000), 1.07);
 
   input.nodes[500].disposition = NodeDisposition::kFailed;
-  absl::flat_hash_map<IncarnationId, int> inherited_counts;
+  std::set<IncarnationId> receivers;
   for (const std::vector<SlotChange>& changes : ApplyPlans()) {
     for (const SlotChange& change : changes) {
-      if (change.reason == ChangeReason::kFailure) ++inherited_counts[change.added->incarnation];
+      if (change.reason == ChangeReason::kFailure) receivers.insert(change.added->incarnation);
     }
   }
-  printf("XX receivers %zu\n", inherited_counts.size());
-  EXPECT_GE(inherited_counts.size(), 64);
-  for (size_t i = 600; i < 700; ++i) input.nodes[i].disposition = NodeDisposition::kFailed;
-  const auto t = clock();
-  PlanSlotChanges(input, groups, 1);
-  printf("XX plan rack: %.0f ms\n", (clock() - t) / 1e3);
+  EXPECT_GE(receivers.size(), 64);
 }
 
 }  // namespace

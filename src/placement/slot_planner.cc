@@ -26,6 +26,9 @@ constexpr double kMaxUtilization = 7.0 / 8;
 constexpr double kMinUtilizationGain = 1.0 / 4;
 // A move compares this many slots of its donor, and more only to find a suitable one.
 constexpr size_t kScanWindowSlotCount = 128;
+// The controller answers nothing while it plans, so a large plan continues with a smaller window.
+constexpr size_t kMaxWideScanSlotCount = 500'000;
+constexpr size_t kNarrowWindowSlotCount = 16;
 
 using NodeIndex = size_t;
 
@@ -443,6 +446,9 @@ class Planner {
   std::optional<GroupIndex> ChooseGroup(NodeIndex donor, NodeIndex receiver, bool& rack_has_room) {
     if (IsZoneFull(donor, receiver) || !MayZonesAllow(donor, receiver)) return std::nullopt;
     ScanState initial_state;
+    initial_state.next_index = scanned_slot_count_ < kMaxWideScanSlotCount ? 0 : random_();
+    if (input_.nodes[receiver].former_slots.empty())
+      initial_state.best_possible_kind = MoveKind::kToNewMember;
     ScanState& state = nodes_[donor].movable_groups.size() > kScanWindowSlotCount
                            ? GetScanState(donor, receiver)
                            : initial_state;
@@ -468,9 +474,10 @@ class Planner {
     std::optional<GroupIndex> best;
     std::tuple<MoveKind, size_t, size_t, uint64_t> best_cost(MoveKind::kNone, 0, 0, 0);
     state.rack_has_room = false;
+    const size_t window_slot_count =
+        scanned_slot_count_ < kMaxWideScanSlotCount ? kScanWindowSlotCount : kNarrowWindowSlotCount;
     for (size_t count = 0; count < groups.size(); ++count, ++scanned_slot_count_) {
-      if (count >= kScanWindowSlotCount &&
-          std::get<MoveKind>(best_cost) <= state.best_possible_kind) {
+      if (count >= window_slot_count && std::get<MoveKind>(best_cost) <= state.best_possible_kind) {
         return best;
       }
       state.next_index %= groups.size();

@@ -40,8 +40,6 @@ class RackRepairTest : public FullCacheFixture {
 TEST_F(RackRepairTest, SpreadsReplacementsAndSurveysRarely) {
   PauseRacks(0, 1);
   const Repair repair = MeasureRepair();
-  fmt::print("XX {} s, {} changes/s, {} surveys\n", repair.time / 1s, repair.max_changes_per_second,
-             repair.survey_count);
   EXPECT_LE(repair.time, 240s);
   EXPECT_LE(repair.max_changes_per_second, group_count / 8);
   EXPECT_LE(repair.survey_count, group_count * (repair.time / 7s));

@@ -39,14 +39,15 @@ class WorkloadExtender {
   WorkloadExtender(const BenchOptions& options, Workload& workload)
       : options_(options), workload_(workload), random_(~options.seed) {}
 
-  // The objects in use are written last, and then read once.
+  // The objects in use are written last, and then read twice, as AccessTracker::IsInUse requires.
   void FillCache() {
     const std::vector<ScheduledOperation> in_use_sets = std::exchange(workload_.preload, {});
     for (auto size_bytes = static_cast<double>(options_.logical_bytes);
          size_bytes < kPreloadedFraction * GetLogicalCapacity(options_);) {
       size_bytes += workload_.preload.emplace_back(CreateSet("cold", 0s)).size_bytes;
     }
-    for (const OperationType type : {OperationType::kSet, OperationType::kGet}) {
+    for (const OperationType type :
+         {OperationType::kSet, OperationType::kGet, OperationType::kGet}) {
       for (ScheduledOperation operation : in_use_sets) {
         operation.type = type;
         workload_.preload.push_back(operation);
