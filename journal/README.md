@@ -24,6 +24,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [The rack limit and capacity](rack-limit.md)
 - [Surviving the loss of a zone](zones.md)
 - [Map distribution](map-distribution.md)
+- [The default group count](group-count.md)
 - [SIGTERM of many nodes](mass-stop.md)
 - [Splitting `NodeRegistry`](node-registry-split.md)
 
@@ -33,6 +34,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Keeping repair out of the get tail](repair-pacing.md)
 - [Which memory repair may take](repair-memory.md)
 - [Repair in a full cache](repair-allowance.md)
+- [Get latency while a rack is repaired](rack-repair.md)
 
 ## Node memory
 

@@ -6,4 +6,7 @@
 repair to release a chunk source. In a temporary build without the limit, the last source was released after 308 s, no slot moved
 again, and the seed passed. No call failed and no object was lost.
 
+A second kind occurred once in 400 seeds: two full nodes were each other's chunk sources after one had lowered its memory. Each waits `kSlotMoveTimeout`, 5 minutes, for the
+other's release before it evicts, but the simulator allows 2 minutes without progress.
+
 **Decision.** The limit stays, and so does the pace of a rebalance. Such a seed can therefore recur: this was one in over 28,000.

@@ -196,8 +196,8 @@ def test_parts_on_paused_nodes_raise_until_the_nodes_resume(start_cluster, monke
     cluster = start_cluster()
     connect_to_cluster(cluster, monkeypatch)
     write_datasets("pause")
+    counts = ("degraded_object_count", "unknown_group_count")
     for part, name in zip(PARTS, ["pandas", "dask csv", "zarr", "xarray"], strict=True):
-        counts = ("degraded_object_count", "unknown_group_count")
         wait_until(lambda: not any(map(cluster.get_status().get, counts)), "all nodes are back")
         cluster.wait_for_exact_stripe(f"pause/{part}")
         indexes = cluster.get_holder_indexes(f"pause/{part}")[:4]

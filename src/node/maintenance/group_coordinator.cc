@@ -438,7 +438,8 @@ void GroupCoordinator::FinishRound(Duration work_time, bool is_idle) {
       state_->interval, std::max(work_time, context_.options.maintenance.busy_round_interval));
   // The jitter staggers the groups.
   Duration delay = state_->interval - DrawDuration(state_->interval / 3);
-  if (is_idle) {
+  const size_t coordinated_count = context_.groups.GetHeldGroups().size() / state_->member_count;
+  if (is_idle && coordinated_count > kIdleBatchCount) {
     // Idle rounds cost only their messages, so those of a node start together and share them.
     const uint64_t period = std::max<int64_t>(state_->interval.count() / kIdleBatchCount, 1);
     const uint64_t start = (context_.environment.GetTime() + delay).time_since_epoch().count();
