@@ -14,7 +14,11 @@ from fsspec.utils import tokenize
 
 from stripecache import _native
 from stripecache._calls.arguments import Seconds, make_set_options
-from stripecache._calls.snapshot_urls import check_snapshot_name, find_snapshot_client
+from stripecache._calls.snapshot_urls import (
+    check_snapshot_name,
+    find_snapshot_client,
+    get_client_options,
+)
 from stripecache._calls.tls_options import resolve_tls_options
 from stripecache._client import Client
 from stripecache._filesystem.adapters.arrow_threads import wait_for_arrow_threads
@@ -123,6 +127,7 @@ class StripecacheFileSystem(TreeOperations):
         if snapshot_client and address in (None, snapshot_client["address"]):
             address = snapshot_client["address"]
             timeout = snapshot_client["timeout"] if timeout is None else timeout
+            deadline = snapshot_client["deadline"] if deadline is None else deadline
             token_file = snapshot_client["token_file"] if token_file is None else token_file
             tls = tls or snapshot_client["tls"]
             tls_ca_file = tls_ca_file or snapshot_client["tls_ca_file"]
@@ -191,11 +196,8 @@ class StripecacheFileSystem(TreeOperations):
 
     def _get_resolved_options(self) -> dict[str, Any]:
         return {
-            "address": self.client._address,
-            "timeout": self.client._timeout,
-            "deadline": self.client._deadline,
+            **get_client_options(self.client),
             "token_file": self.client._token_file or None,
-            **self.client._tls_options,
             "ttl": self.ttl,
             "recompute_cost": self.recompute_cost,
         }

@@ -71,7 +71,7 @@ class Libraries:
         }
         self.readers = {
             "pandas": lambda x: pd.read_parquet(x.url)["value"],
-            "pandas filesystem": lambda x: pd.read_parquet("", filesystem=x)["value"],
+            "pandas filesystem": lambda x: pd.read_parquet(x.url, filesystem=x)["value"],
             "pyarrow": lambda x: arrow_datasets.dataset("/", filesystem=x).to_table()["value"],
             "pyarrow s3": lambda x: parquet.read_table(
                 x.url.path, filesystem=self.create_s3_filesystem()
@@ -209,7 +209,7 @@ def test_file_system_has_the_files_of_the_manifest_and_is_read_only(cluster, cac
             change("a")
 
     filesystem = fsspec.filesystem("stripecache", address=cluster.address, timeout=TIMEOUT)
-    assert filesystem.find(url) == snapshot.find(url)
+    assert filesystem.find(url) == snapshot.find(url.path)
     with pytest.raises(FileNotFoundError):
         filesystem.cat_file(f"{url}/late")
     with pytest.raises(ValueError, match="immutable"):
@@ -370,15 +370,15 @@ class FaultSchedule:
         return {1000}
 
     def run_expiry(self, snapshot):
-        self.cache.set(self.random.choice(snapshot.find(snapshot.url)), b"", ttl=1e-9)
+        self.cache.set(self.random.choice(snapshot.find(snapshot.url.path)), b"", ttl=1e-9)
         return {None}
 
     def run_traceless_loss(self, snapshot):
-        self.cache.delete(self.random.choice(snapshot.find(snapshot.url)))
+        self.cache.delete(self.random.choice(snapshot.find(snapshot.url.path)))
         return {None}
 
     def run_eviction(self, snapshot):
-        keys, value = snapshot.find(snapshot.url), self.random.randbytes(2_000_000)
+        keys, value = snapshot.find(snapshot.url.path), self.random.randbytes(2_000_000)
         options = {"recompute_cost": 1e7, "compression": "none"}
         for index in range(10_000):
             if not all(map(self.cache.stat, keys)):

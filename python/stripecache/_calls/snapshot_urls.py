@@ -40,6 +40,7 @@ def get_client_options(client: ClientBase) -> dict[str, Any]:
     return {
         "address": client._address,
         "timeout": client._timeout,
+        "deadline": client._deadline,
         "token_file": client._token_file,
         **client._tls_options,
     }

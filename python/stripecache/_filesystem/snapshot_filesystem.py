@@ -14,6 +14,7 @@ from stripecache._filesystem.adapters.version_guards import FooterGuard
 from stripecache._filesystem.directory_tree import DirectoryTree
 from stripecache._filesystem.file_reader import ValueReader, raise_cache_errors
 from stripecache._filesystem.listing import Details, describe_directory, fetch_listing
+from stripecache._filesystem.paths import respell_names
 
 
 def reject_change(*arguments: object, **options: object) -> NoReturn:
@@ -24,7 +25,7 @@ class SnapshotFileSystem(AbstractFileSystem):
     """Has exactly the files of one manifest, so only reads ask the cluster.
 
     A path is relative to the snapshot, whose root is "", or starts with `url` or `url.path`. The
-    names in a result continue the path that the caller has passed.
+    names in a result continue the path that the caller has passed. Only `find` keeps a protocol.
     """
 
     protocol = "stripecache"
@@ -93,6 +94,13 @@ class SnapshotFileSystem(AbstractFileSystem):
             prefix = path if path in ("", "/") else f"{path}/"
             entries = [{**x, "name": prefix + name} for name, x in children.items()]
         return entries if detail else [x["name"] for x in entries]
+
+    def find(self, path: str, *arguments: Any, **options: Any) -> Any:
+        """PyArrow requires each name to start with `path`, also if that has the protocol."""
+        result = super().find(path, *arguments, **options)
+        if not stringify_path(path).startswith(URL_PREFIX):
+            return result
+        return respell_names(result, "", URL_PREFIX)
 
     # The inherited predicates would report an unavailable manifest as a missing file.
     def exists(self, path: str, **options: Any) -> bool:
