@@ -71,6 +71,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Transfer scheduling](transfer-scheduling.md)
 - [One schedule for a host](host-schedule.md)
 - [Stalls, slow senders and long paths](stalls-and-long-paths.md)
+- [A window that covers processing](processing-allowance.md)
 - [The messages of a get](get-messages.md)
 - [One copy of each value for a host](host-cache.md), and [its measurements](host-cache-measurements.md)
 - [Deadlines and overload](deadlines.md)

@@ -60,6 +60,20 @@ by a quarter, but raised the p99 by 15% on an efficient link.
 On four emulated hosts that were overloaded for lack of cores, the floor alone lowered p50 from 30.2, 28.6 and 24.7 ms to 21.7, 19.5 and
 16.8 ms, and the p99 up to 4 MiB from 27.3, 24.8 and 26.3 ms to 25.2, 19.1 and 19.1 ms (three seeds of 2,000 gets).
 
+### Quadratic aging
+
+Linear aging starts at once, so it reorders short backlogs, where size alone is best, and it reaches its cap too late for long ones. A search over 50 formulas chose the factor
+1 + (awaited bytes / 128 MiB)^2, with a cap of 6 and a floor of 10 MiB. These are p50; p90; p99; p99.9 in ms at 80% load, without the share for the oldest get, which needs several gets in one process:
+
+| payload on a busy link | linear, cap 4 | quadratic, cap 6 (chosen) | quadratic, no cap |
+| --- | --- | --- | --- |
+| 0.956 | 8.4; 117; 333; 988 | 8.1; 143; 312; 810 | 8.1; 148; 367; 623 |
+| 0.92 | 8.8; 142; 418; 1,565 | 8.5; 175; 375; 1,300 | 8.5; 190; 473; 796 |
+| 0.89 | 9.2; 171; 546; 2,439 | 8.9; 210; 487; 2,098 | 8.9; 246; 639; 1,064 |
+
+The price is a p90 that is 23% higher, and a p99 of 140 instead of 134 ms at 50% load. With sizes uniform from 1 to 64 MiB the p99 fell by 13%, with two modes by 1%, and with sizes of 1 to 16 MiB it rose by 12%.
+The first port to the product gained nothing in the p99, because it ordered the gets at the floor by their size instead of their aged size.
+
 ## A wakeup between processes
 
 Sixteen processes use less of a saturated link than one, and the suspect was the sleep on an estimate.

@@ -110,6 +110,23 @@ a round's rate is therefore averaged with the previous one.
 
 **The target of 85% is missed.** The chosen rule allows a quarter of the path for each process, with steps of an eighth. One run of it on a loaded machine
 used 0.67 of the link, with 234 drops, a p50 of 73 ms and a p99 up to 4 MiB of 102 ms. What stands in the way is loss in a buffer of 1.6 ms, as the rows with 60 MB show. memcached passes 85% by ignoring that loss, and its
-gets then take over a second. A pace for each node, learned from its replies, might keep the senders' backlog small, and was not built.
+gets then take over a second. 
+### A second attempt
+
+The rate in each 300 ms shows three separate losses. These are two runs of 6 s each on an idle machine, with 32 calls.
+
+| rules | share after 2 s | with the start | drops |
+| --- | --- | --- | --- |
+| the chosen ones | 0.89, 0.78 | 0.71, 0.63 | 6, 1,064 |
+| a pace that is fixed at 0.88 of the link, reached in steps of a half, in a window of 1.25 round trips | 0.78, 0.75 | 0.66, 0.64 | 1,417, 733 |
+| the same, with a pace for each node (`experiments/read_policies/sender_pacer.patch`) | 0.81, 0.79 | 0.67, 0.66 | 978, 1,127 |
+| that at 0.92 of the link, in a window of 1.1 round trips | 0.87, 0.77 | 0.65, 0.65 | 526, 836 |
+
+- **The start takes 1.5 s,** or 0.15 of a run of 8 s. Larger steps saved only 0.3 s, since the first second is the TCP slow start of 32 connections that each get a part of the requests.
+- **The path has two states.** Without loss it holds 0.89. After the first losses it stays near 0.77, even at a pace below the link's rate. The probable cause is that a loss ends BBR's startup on a
+  connection, after which it paces at its own small share and keeps a backlog. The pace for each node, which follows each node's delivery rate, was meant to remove that backlog and did not.
+- **The window can stop short.** It covers the minimum round trip plus 3%, while the mean request took 4% longer. One run stayed at 0.77 for 3 s with an empty queue. That also keeps a run in the better state, so it was left.
+
+The roofline for 8 s is about 0.88: 0.956 for headers, less 20 round trips of slow start.
 
 With 64 processes, each connection is in slow start for most of its use, and a chunk takes about eight round trips. They reached 0.24 to 0.26 without drops. Sets reached 0.63 with either buffer.
