@@ -41,8 +41,8 @@ A turn needs a margin of one chunk, not a healthy cluster, because with 1% of th
 
 [The guide](../docs/kubernetes.md#measurements) has the runs. The rollout extrapolates to 23 minutes, 26 times less than before.
 
-- **The copy** ran at 0.62 GB/s, about a tenth of one core's `memcpy`. It is paced, to leave the event loop to requests, and overlaps on 30 hosts.
-- **A turn** took 5 s with 2,000 records on a node and 5.2 s with 260,000. So it is not the state transfer, but the controller's pace of 40 to 320 changes a second, for 328 groups. With 1,024 groups on each of 12 nodes it took 7.6 s. Among 200 nodes, two sometimes passed within a second, which gave 3.1 s.
+- **The copy** ran at 0.62 GB/s. It is paced, to leave the event loop to requests, and overlaps on 30 hosts.
+- **A turn** took 5 s with 2,000 records on a node and 5.2 s with 260,000. So it is not the state transfer, but the controller's pace of 40 to 320 changes a second, for 328 groups. With 1,024 groups on each of 12 nodes, on a loaded machine, it took 7.6 s. Among 200 nodes, two sometimes passed within a second, which gave 3.1 s.
 - A faster pace for inherited slots would shorten the turns, but gains nothing unless `maxSurge` rises too. That was left at 15%, because a forced deletion of the old pods loses the chunks that have not moved.
 
 **Wrong guess:** that the pause of a reload, 1.4 us for each record, would limit the turns. It is under a tenth of one.
