@@ -640,8 +640,8 @@ MUTATIONS = [
     Mutation(
         "upload-without-claim",
         "src/client/write/write_operation.cc",
-        "is_last_resort, claims_memory}",
-        "is_last_resort, false}",
+        "const bool claims_memory =",
+        "const bool claims_memory = false &&",
     ),
     Mutation(
         "credit-ignores-other-writers",
