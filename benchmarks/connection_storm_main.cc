@@ -3,6 +3,9 @@
 // Usage: connection_storm PORT TOKEN_FILE MODE CONNECTION_COUNT
 // The daemon listens on 0.0.0.0. Prints one line of JSON, and keeps the connections until the end
 // of standard input.
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstdio>
 #include <iostream>
@@ -62,6 +65,8 @@ void RunStorm(std::string_view port, const std::function<Credentials()>& load_cr
   std::vector<std::jthread> threads;
   for (size_t first_index = 0; first_index < kThreadCount; ++first_index) {
     threads.emplace_back([&, first_index, loop = loops.emplace_back(create_loop()).get()] {
+      // These threads stand for other machines, so they must not delay the probe or the daemon.
+      setpriority(PRIO_PROCESS, gettid(), 19);
       std::vector<Address> addresses;
       for (size_t index = first_index; index < connection_count; index += kThreadCount)
         addresses.push_back(MakeAddress(index, port));

@@ -11,6 +11,7 @@ import secrets
 import signal
 import subprocess
 import tempfile
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -85,6 +86,7 @@ def measure_storm(mode: str, connection_count: int) -> Figures:
             with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as storm:
                 assert storm.stdout is not None
                 report = json.loads(storm.stdout.readline())
+                time.sleep(6)  # The node returns the memory of the handshakes.
                 end_bytes, end_seconds = read_usage(node.pid)
                 client_seconds = read_usage(storm.pid)[1]
                 kernel_bytes += read_kernel_bytes()

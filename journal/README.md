@@ -81,6 +81,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Slow and distant links](slow-and-distant-links.md)
 - [Transport](transport.md)
 - [TLS](tls.md)
+- [Connections beyond the descriptor limit](connection-limit.md)
 - [Client threading](client-threading.md)
 - [Isolating calls from each other](call-isolation.md)
 - [One owner for each connection](connection-ownership.md)

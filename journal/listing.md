@@ -63,6 +63,45 @@ Record reads, block transfers and uploads now share `StragglerDetector`, and the
 the evidence differs: a majority of replies, a reply to a later request, or the median part. So the change removes duplicates but hardly any lines. A lease round now ignores replies after its operation has ended.
 Without that, 300 simulator seeds give identical counters. With it, hedges go from 1,385 to 1,387, and spares from 6,032 to 6,031.
 
+## A filter of directories
+
+With 4,096 groups, a listing of 100 files cost 200 nodes 78 and 84 ms instead of 25, and one without a match 51. The profile had 20% in the search of each group's rows, 10% in finding the group, 10% in its epoch and 10% in its floor:
+four chains of cache misses for each of 41,000 pairs of node and group.
+
+| option | memory | assessment |
+| --- | --- | --- |
+| One ordered index for each node | about 10 bytes for each row | Must follow relocations and crashes |
+| Exact counts for each directory and group | about 30 bytes for each row, if directories are small | |
+| A Bloom filter for each group | 2 bytes for each row | Still a cache miss for each group |
+| **One Bloom filter of (directory, group), with a directory's bits in three cache lines** | 2 to 16 bytes for each row, from the first listing on | Three cache misses for all groups. Removed keys stay, so a full filter is rebuilt in slices |
+
+A skipped group reports the node's highest floor, which the client already treated as an upper bound. The table of groups keeps each epoch's hash. The client collects a group's replies only if it has keys or a reset.
+
+Single runs on 8 reserved cores, with 200 nodes, 4,096 groups and 20,000 other keys. The idle cluster's CPU time is subtracted, which makes them noisy.
+
+| query | node CPU before, ms | after | client CPU before, ms | after |
+| --- | --- | --- | --- | --- |
+| 100 files | 78, 84 | 38, 16 | 8.4, 10.3 | 7.7, 6.6 |
+| no match | 51 | 10 | 7.8 | 5.9 |
+
+On 1,000 nodes with 4,096 groups, at a load average of 105, 100 files cost 68, 81, 71 and 95 ms, and 460 to 500 kB. Release 0.3.1 needed 3,500 ms and 19,000 kB there in an earlier run, so that is about 45 and 40 times less.
+Against 0.3.1 with 1,024 groups it remains 14 and 10 times.
+
+**What stands in the way.** Every group needs 10 of its 16 members, so any cover has at least 625 of 1,000 nodes, and ours has about three quarters. A thirtieth of 1,070 ms leaves each of the 625 57 us, and a request without a match costs 60 us on 200 nodes.
+A thirtieth of the traffic leaves each 255 bytes, of which three TCP headers take 156 and the copies of the keys 80. So no cover can meet that target.
+
+| way around the fan-out | why it was not built |
+| --- | --- |
+| An index that only names a directory's keys | Verifying 100 keys asks 1,000 members, which is again most nodes |
+| An index with the records | Evictions, expiry, checkpoints, lost keys and resets would each have to reach a second group before they take effect, and so would the writes of 0.3.1's clients |
+| A stored listing that the next write invalidates | Helps only repeated listings, and one missed invalidation omits a file forever |
+| Relays that combine the listings of many clients | Bounds each node's wakeups, but puts a process that can pause on the path, and leaves a single listing as it is |
+
+**Gets beside listings.** On 200 nodes, 1,000 listings a second send each node 800 requests, of about 200 groups and 6 keys. `listing.py --nodes 16 --groups 256 --files 6` gives a node the same work. Each request then costs 50 us, so they take
+4 to 5% of a node's thread. With those nodes and all clients on 8 cores, the get p99 rose from 6.2 to 9.8 ms, but its base shows that they waited for cores. Whether it stays within 10% on separate machines is not measured.
+
+**A listing that began before it had a map.** `simulate run --listings --seed 138` found a settled listing with a later write. Its clock started with its first request. It now starts with the call.
+
 ## On an idle machine
 
 Three alternating runs, with 20,000 other keys and 1,024 groups. Each cell has the node CPU time of one listing of 100 files, in ms.

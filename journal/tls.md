@@ -30,6 +30,8 @@ A Redis client cannot be negotiated with, and sends its token first. So gateways
 
 ## The stream
 
+This section and the next three describe the first version, in which libssl also ran the records. [The last ones](#an-own-record-layer) replace parts of it.
+
 A read that is short means a drained socket, and epoll knows nothing of bytes inside OpenSSL. A hook for "buffered input" would have touched every path that stops reading:
 backpressure, the byte limit of a turn, the end of an iteration, and the gateway's waits. Instead the stream behaves like the socket.
 
@@ -93,3 +95,69 @@ A node also loses the zero-copy send, and libssl copies each byte once into its 
 
 The next step would take the traffic keys from OpenSSL after the handshake, and run the record layer on `EVP` or in the kernel. That removes both copies, the second system call and the idle `SSL` object.
 The test machines' kernel has no TLS module, and an own record layer is cryptographic code that a security review must then read. It was not built.
+
+## An own record layer
+
+32,000 processes with two connections each may take 0.96 GB of a node, so 15 kB for each, of which the kernel has 2 to 4. An idle `SSL` object took 14 kB with OpenSSL 3.0 and 26 kB with 3.6, and no option frees it.
+
+| option | assessment |
+| --- | --- |
+| One connection for each process | Halves it, which 3.6 would still only just meet. A get would wait behind its process's upload |
+| Close idle upload connections | A process uploads to a given node every 25 minutes, so every set would pay 13 handshakes |
+| Kernel TLS | A module that the test machines lack, so it could not be tested, and would need a fallback |
+| **Records on `EVP`, with the traffic secrets from the key log callback** | Frees the `SSL` object. About 400 lines of our own |
+
+One thread sends and receives on loopback, on a reserved core. Three alternating runs; each cell has libssl's records, and then ours.
+
+| | OpenSSL 3.0 | OpenSSL 3.6 |
+| --- | --- | --- |
+| Node memory for each of 16,000 connections, kB | 13.9; 3.8 to 7.7 before a trim | 26.5; 4.3 to 5.0, and 8 to 15 before a trim |
+| CPU for a message of 200 bytes, us | 8.1, 10.5, 9.5; 8.0, 7.9, 8.1 | 9.3, 9.0, 9.5; 6.1, 6.6, 6.0 |
+| CPU for 256 KiB, us | 240, 290, 220; 234, 251, 222 | 115, 128, 136; 114, 96, 105 |
+
+The guess was that two copies and a system call were much of the cost of large transfers. With 3.0 they are within the noise, because its AES-GCM alone takes 160 of those microseconds.
+A read of at least one record needs no `MSG_PEEK`: ciphertext of the requested size plus 22 bytes for each record cannot hold more plain text than was requested.
+
+**The risk** is that nonces, key updates and alerts are now our code, and no fix of libssl reaches them. The handshake, certificates and ciphers are still OpenSSL's. The tests run both roles and all three suites against libssl,
+with split, padded, altered, replayed, missing, oversized and truncated records, key updates in both directions, and alerts. The fuzzer has run only on seeded random input. Secrets are wiped when they are replaced or freed.
+One deviation is known: a KeyUpdate with an invalid request gets `unexpected_message` instead of `illegal_parameter`. A KeyUpdate that the peer requests is sent with the next data, as RFC 8446 allows.
+
+## A pre-shared key for the cluster
+
+A first request took four round trips: TCP, TLS, the server's proof, and the request. The third exists because a client must not send a key's name to a server that has proved nothing.
+
+| option | assessment |
+| --- | --- |
+| Session tickets under a key that all nodes share | The same gain, but every handshake would send tickets, and the client would need its `SSL` object until they arrive |
+| The token as the pre-shared key | Needs no first handshake, but the holder of a named token could pose as a server |
+| Early data, or no key exchange | One round trip or half the CPU time less, for replayable writes, or no forward secrecy |
+| TCP Fast Open | Off on servers by default, and only for a host's second connection to a node |
+| **An external pre-shared key that the first authenticated daemon issues** | Three round trips, and no certificate, signature or Ed25519 proof |
+
+Each process has its own key, so none can pose as a server to another. The identity carries a tag, because TLS aborts on a wrong key but falls back on an unknown one. That makes a rotation of the node secret, or a second cluster, cost one full handshake.
+
+A new Python process on 100 nodes, on 8 reserved cores. Medians of 7 alternating runs, in ms:
+
+| client | first get | its CPU time | first 20 gets | their CPU time |
+| --- | --- | --- | --- | --- |
+| Plain text | 4.4 | 4.1 | 18 | 17 |
+| libssl's records, and certificates | 20.5 | 19.0 | 88 | 83 |
+| Our records, and the pre-shared key | 14.2 | 13.0 | 53 | 50 |
+
+So a handshake costs the client about 0.3 ms instead of 0.6. Of the first get's remaining 9 ms, 16 handshakes explain 5, and the rest is probably loading and initializing OpenSSL.
+
+## Handshakes on workers
+
+A limit of two accepts for each turn left a connected client 1.1 to 1.3 ms behind the handshakes of a storm. Now the loop runs 32 handshakes a second, which is 1% of its time, and four workers run the rest. A node that sees no burst
+thus starts no thread. It stops accepting while 1,024 wait, so that the kernel's queue still keeps it from serving clients that have given up.
+
+16,000 full handshakes at once, with the node and the clients on 8 cores. Two runs with OpenSSL 3.0:
+
+| version | time, s | failed attempts | a connected client's p50, ms | its p99 |
+| --- | --- | --- | --- | --- |
+| On the loop | 6.3, 6.3 | 4,651, 3,640 | 0.85, 0.90 | 5.9, 4.0 |
+| The server's first flight on workers | 4.0, 4.0 | 0 | 0.47, 0.31 | 5.8, 6.0 |
+| The client's Finished too | 3.7, 4.0 | 0 | 0.19, 0.17 | 4.5, 3.9 |
+
+The p99 did not move. Twelve busy threads shared the 8 cores, so it is probably a time slice of the kernel; that needs an idle machine to confirm. The clients' CPU time, not the node's, bounds the duration.
+Unfinished handshakes leave up to 8 kB more for each connection in the heap, until the node trims it a few seconds later.

@@ -29,9 +29,9 @@ struct ConnectionContext {
   // If set, established connections queue their reads and writes here instead of running them. The
   // loop later calls FinishTransfer or ReclaimStream for each that still has its connection.
   std::function<void(std::shared_ptr<StreamTransfer>)> queue_transfer;
-  // If set and it returns true, another thread runs the read that answers a TLS ClientHello. The
+  // If set and it returns true, another thread runs a read of a server's TLS handshake. The
   // loop later calls FinishTransfer, if the transfer still has its connection.
-  std::function<bool(const std::shared_ptr<StreamTransfer>&)> offload_handshake;
+  std::function<bool(const std::shared_ptr<StreamTransfer>&, bool is_first_read)> offload_handshake;
   bool has_io_threads = false;  // Whether several threads may be waiting for events.
   Credentials credentials;
   std::shared_ptr<ConnectionLimit> connection_limit;
@@ -140,6 +140,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void StartStream(Transport transport);
   // Call before each read until IsEstablished. Returns false if there is nothing to read.
   bool NegotiateTransport();
+  // Returns whether another thread will run the next read.
+  bool OffloadHandshake();
   // Call before each frame until IsEstablished.
   void CheckPreSharedKey();
   void Reconnect(Transport transport);
@@ -206,6 +208,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_input_paused_ = false;
   bool is_acknowledgement_due_ = false;
   bool is_transport_negotiated_ = false;  // Whether the peer's first byte has arrived.
+  bool is_handshake_offloaded_ = false;
   uint8_t reconnection_count_ = 0;
 };
 

@@ -43,7 +43,7 @@ bool Connection::NegotiateTransport() {
     // The steps of a TLS handshake yield no plain text, but show that the peer responds.
     if (!IsEstablished() && GetUnreadBytes(socket_->Get()) > 0)
       last_receive_time_ = std::chrono::steady_clock::now();
-    return true;
+    return !is_handshake_offloaded_ || received_bytes_ > 0 || !OffloadHandshake();
   }
   std::array<uint8_t, 2> bytes{};  // Of a frame: its kind and flags.
   const ssize_t size = recv(socket_->Get(), bytes.data(), bytes.size(), MSG_PEEK);
@@ -61,10 +61,7 @@ bool Connection::NegotiateTransport() {
     if (!is_tls_off) {
       context_.has_accepted_tls = true;
       StartStream(Transport::kTls);
-      auto transfer = std::make_shared<StreamTransfer>(*this, *stream_, StreamRead(), 0);
-      if (context_.offload_handshake && context_.offload_handshake(transfer))
-        transfer_ = std::move(transfer);
-      return transfer_ == nullptr;
+      return !OffloadHandshake();
     }
     // Unread input would turn the close into a reset, which can discard the kError frame.
     std::ignore = stream_->DiscardBytes(kMaxControlBodyBytes * 16);
@@ -84,6 +81,14 @@ bool Connection::NegotiateTransport() {
     Reconnect(Transport::kPlainAfterTls);
   }
   return false;
+}
+
+bool Connection::OffloadHandshake() {
+  auto transfer = std::make_shared<StreamTransfer>(*this, *stream_, StreamRead(), 0);
+  is_handshake_offloaded_ =
+      context_.offload_handshake && context_.offload_handshake(transfer, !is_handshake_offloaded_);
+  if (is_handshake_offloaded_) transfer_ = std::move(transfer);
+  return is_handshake_offloaded_;
 }
 
 void Connection::CheckPreSharedKey() {

@@ -273,8 +273,11 @@ Result<Address> EpollEventLoop::Listen(const Address& address, RequestCallback c
   listener_.emplace(std::move(listener.socket));
   request_callback_ = std::move(callback);
   pipe_retention_ = RetainPipes();
-  context_.offload_handshake = [this](const std::shared_ptr<StreamTransfer>& transfer) {
-    const bool is_offloaded = handshakes_.OfferHandshake(transfer, GetTime());
+  context_.offload_handshake = [this](const std::shared_ptr<StreamTransfer>& transfer,
+                                      bool is_first_read) {
+    if (!is_first_read) return handshakes_.QueueTransfer(transfer, /*is_urgent=*/true);
+    const bool is_offloaded = handshakes_.CountHandshake(GetTime()) &&
+                              handshakes_.QueueTransfer(transfer, /*is_urgent=*/false);
     if (is_offloaded) CountEvent("net.tls_handshake_offloaded");
     return is_offloaded;
   };

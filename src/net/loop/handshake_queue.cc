@@ -12,8 +12,7 @@ constexpr size_t kMaxWaitingCount = 1024;
 
 }  // namespace
 
-bool HandshakeQueue::OfferHandshake(const std::shared_ptr<StreamTransfer>& transfer,
-                                    TimePoint now) {
+bool HandshakeQueue::CountHandshake(TimePoint now) {
   if (now >= interval_end_time_) {
     // During a burst, the loop runs none.
     const bool is_burst = now < interval_end_time_ + 1s &&
@@ -21,10 +20,14 @@ bool HandshakeQueue::OfferHandshake(const std::shared_ptr<StreamTransfer>& trans
     interval_handshake_count_ = is_burst ? kMaxLoopHandshakesPerSecond : 0;
     interval_end_time_ = now + 1s;
   }
-  if (++interval_handshake_count_ <= kMaxLoopHandshakesPerSecond) return false;
+  return ++interval_handshake_count_ > kMaxLoopHandshakesPerSecond;
+}
+
+bool HandshakeQueue::QueueTransfer(const std::shared_ptr<StreamTransfer>& transfer,
+                                   bool is_urgent) {
   const auto job = std::ranges::find(jobs_, nullptr, &std::unique_ptr<Job>::get);
   if (job != jobs_.end()) return StartJob(*job, transfer);
-  waiting_transfers_.push_back(transfer);
+  is_urgent ? waiting_transfers_.push_front(transfer) : waiting_transfers_.push_back(transfer);
   return true;
 }
 

@@ -19,9 +19,11 @@ class HandshakeQueue {
 
   explicit HandshakeQueue(CallbackQueue& callback_queue) : callback_queue_(callback_queue) {}
 
-  // Returns false if the caller must run the handshake itself. Otherwise runs `transfer` on a
-  // worker, and then its connection's FinishTransfer on the loop.
-  bool OfferHandshake(const std::shared_ptr<StreamTransfer>& transfer, TimePoint now);
+  // Call for each new handshake. Returns whether it belongs on a worker.
+  bool CountHandshake(TimePoint now);
+  // Runs `transfer` on a worker, and then its connection's FinishTransfer on the loop. Returns
+  // false if the process has no worker. A started handshake is urgent, because it holds memory.
+  bool QueueTransfer(const std::shared_ptr<StreamTransfer>& transfer, bool is_urgent);
   bool IsFull() const;
 
  private:
