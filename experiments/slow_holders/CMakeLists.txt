@@ -1,0 +1,2 @@
+add_executable(slow_holders_experiment slow_holders_main.cc)
+target_link_libraries(slow_holders_experiment PRIVATE stripecache_simulation)
