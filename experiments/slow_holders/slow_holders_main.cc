@@ -3,6 +3,7 @@
 // Usage: slow_holders_experiment lan|vm LOAD healthy|capped|starved|jittery [SEED]
 // LOAD is the offered fraction of each host's link. See journal/slowest-holder.md.
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cmath>
@@ -14,9 +15,9 @@ namespace stripecache {
 namespace {
 
 constexpr int kNodeCount = 100;
-constexpr int kHostCount = 8;
+constexpr int kHostCount = 16;
 constexpr int kKeyCount = 37;
-constexpr size_t kGetCount = 1200;
+constexpr size_t kGetCount = 1000;
 constexpr size_t kWarmUpGetCount = 100;
 
 class SlowHolders {
@@ -43,12 +44,12 @@ class SlowHolders {
     }
   }
 
-  // A tenth of the nodes are `capped` at a tenth of the link's rate, or `starved` of a core for 30%
+  // A tenth of the nodes are `capped` at 4% of the link's rate, or `starved` of a core for 30%
   // of the time. With `jittery`, every node is for 3%.
   void SlowDownNodes(std::string_view condition) {
     for (int index = 0; SimulatedNode & node : cluster_.GetNodes()) {
       const bool is_slow = index++ % 10 == 0;
-      node.process->SetLink({link_rate_ / (is_slow && condition == "capped" ? 10 : 1), kGiB});
+      node.process->SetLink({link_rate_ / (is_slow && condition == "capped" ? 25 : 1), kGiB});
       if (is_slow && condition == "starved") SchedulePause(*node.process, 15ms, 35ms);
       if (condition == "jittery") SchedulePause(*node.process, 6ms, 200ms);
     }
@@ -133,6 +134,7 @@ class SlowHolders {
 
 int main(int argc, char** argv) {
   CHECK(argc >= 4);
+  spdlog::set_level(spdlog::level::off);
   stripecache::SlowHolders experiment(argv[1] == std::string_view("lan"),
                                       argc > 4 ? std::stoull(argv[4]) : 1);
   experiment.SlowDownNodes(argv[3]);
