@@ -80,10 +80,13 @@ class SlowHolders {
     uint64_t link_bytes = 0;
     for (const SimulatedClient* host : hosts_)
       link_bytes += host->process.GetIncomingLink().GetByteCount();
-    fmt::print("p50 {:.1f} p90 {:.1f} p99 {:.1f} ms, link bytes {:.3f}x, decoding gets {:.2f}\n",
-               get_percentile(50), get_percentile(90), get_percentile(99),
-               static_cast<double>(link_bytes) / static_cast<double>(value_bytes_),
-               static_cast<double>(network_.GetCounter("get.decode")) / kGetCount);
+    fmt::print(
+        "p50 {:.1f} p90 {:.1f} p99 {:.1f} ms, link bytes {:.3f}x, decoded rows for each MiB "
+        "{:.2f}\n",
+        get_percentile(50), get_percentile(90), get_percentile(99),
+        static_cast<double>(link_bytes) / static_cast<double>(value_bytes_),
+        static_cast<double>(network_.GetCounter("get.decoded_row") * kMiB) /
+            static_cast<double>(value_bytes_));
   }
 
  private:

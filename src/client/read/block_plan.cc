@@ -56,26 +56,39 @@ std::optional<ChunkMask> BlockPlan::ChooseBlocks(const Row& row,
   return std::nullopt;
 }
 
-std::optional<BlockRun> BlockPlan::ChooseRun(const ChunkAvailability& availability,
-                                             uint32_t max_row_count, uint32_t end_row) {
-  const auto choose_blocks = [&](uint32_t row) {
-    return ChooseBlocks(rows_[row], availability).value_or(0) & availability.requestable &
-           ~availability.postponed;
-  };
+std::optional<BlockRun> BlockPlan::FindRun(absl::FunctionRef<ChunkMask(const Row&)> choose_blocks,
+                                           uint32_t max_row_count, uint32_t end_row) {
   while (first_open_row_ < rows_.size() && CountUnrequestedBlocks(rows_[first_open_row_]) == 0) {
     ++first_open_row_;
   }
   for (uint32_t row = first_open_row_; row < end_row; ++row) {
-    const ChunkMask chunks = choose_blocks(row);
+    const ChunkMask chunks = choose_blocks(rows_[row]);
     if (chunks == 0) continue;
     BlockRun run{std::countr_zero(chunks), row, row + 1};
     while (run.end_row < end_row && run.end_row - row < max_row_count &&
-           (choose_blocks(run.end_row) & (1U << run.chunk_index)) != 0) {
+           (choose_blocks(rows_[run.end_row]) & (1U << run.chunk_index)) != 0) {
       ++run.end_row;
     }
     return run;
   }
   return std::nullopt;
+}
+
+std::optional<BlockRun> BlockPlan::ChooseRun(const ChunkAvailability& availability,
+                                             uint32_t max_row_count, uint32_t end_row) {
+  const auto choose_blocks = [&](const Row& row) {
+    return ChooseBlocks(row, availability).value_or(0) & availability.requestable &
+           ~availability.postponed;
+  };
+  return FindRun(choose_blocks, max_row_count, end_row);
+}
+
+std::optional<BlockRun> BlockPlan::ChooseRunAmong(ChunkMask chunks, uint32_t max_row_count,
+                                                  uint32_t end_row) {
+  const auto choose_blocks = [&](const Row& row) {
+    return CountUnrequestedBlocks(row) == 0 ? 0 : chunks & ~(row.present | row.requested);
+  };
+  return chunks == 0 ? std::nullopt : FindRun(choose_blocks, max_row_count, end_row);
 }
 
 bool BlockPlan::CanComplete(const ChunkAvailability& availability) const {

@@ -1,6 +1,8 @@
 // Chooses the blocks of a stripe that a read requests.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -41,6 +43,10 @@ class BlockPlan {
   // Returns the next blocks to request, in the order of the rows before `end_row`.
   std::optional<BlockRun> ChooseRun(const ChunkAvailability& availability, uint32_t max_row_count,
                                     uint32_t end_row);
+  // Returns the first blocks of `chunks` that a row before `end_row` can use, also if that takes
+  // decoding. Requires IsWholeStripe.
+  std::optional<BlockRun> ChooseRunAmong(ChunkMask chunks, uint32_t max_row_count,
+                                         uint32_t end_row);
   // Returns whether the available chunks and the requested blocks can complete every row.
   bool CanComplete(const ChunkAvailability& availability) const;
   bool IsComplete() const { return incomplete_row_count_ == 0; }
@@ -71,6 +77,9 @@ class BlockPlan {
     bool IsComplete() const { return (needed & ~present) == 0; }
   };
 
+  // `choose_blocks` returns the chunks to request for a row.
+  std::optional<BlockRun> FindRun(absl::FunctionRef<ChunkMask(const Row&)> choose_blocks,
+                                  uint32_t max_row_count, uint32_t end_row);
   int CountUnrequestedBlocks(const Row& row) const;
   // Returns the blocks that would complete `row`, or nothing if the available ones cannot.
   std::optional<ChunkMask> ChooseBlocks(const Row& row,

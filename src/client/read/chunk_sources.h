@@ -50,6 +50,7 @@ class ChunkSources {
   // Adds the replicas that `reply` names, unless the chunk has some.
   void AddReplicas(int chunk_index, const Member& holder, const ReadReply& reply);
 
+  bool HasReplicas() const { return redirected_chunks_ != 0; }
   ChunkMask GetRequestableChunks() const;
   // Without `avoids_slow_nodes`, a node must also have been late in this read to be avoided.
   ChunkAvailability GetAvailability(bool avoids_slow_nodes) const;

@@ -228,7 +228,8 @@ bool StripeTransfer::SendNextRequest(uint64_t max_bytes) {
     if (!request.is_late && IsOvertaken(request))
       availability.postponed |= 1U << request.run.chunk_index;
   }
-  std::optional<BlockRun> run = ChooseRun(availability, max_bytes / kBlockBytes);
+  std::optional<BlockRun> run = ChooseLeastBusyHolder(availability, max_bytes / kBlockBytes);
+  if (!run) run = ChooseRun(availability, max_bytes / kBlockBytes);
   if (!run) return false;
   const size_t source_index = sources_.ChooseSource(run->chunk_index, run->first_row);
   run->end_row = std::min(run->end_row, sources_[source_index].GetEndRow(run->first_row));
@@ -430,6 +431,7 @@ void StripeTransfer::DecodeRows(uint32_t first_row, uint32_t end_row) {
   for (uint32_t row = first_row; row < std::min(end_row, assembler_.GetWritableRowCount()); ++row) {
     if (!plan_.IsRowDecodable(row)) continue;
     if (!std::exchange(has_decoded_, true)) environment_.CountEvent("get.decode");
+    environment_.CountEvent("get.decoded_row");
     CancelRequests(plan_.GetDataChunks(), row, row + 1);
     RecordError(assembler_.QueueDecoding(row, plan_.GetPresentChunks(row), !plan_.IsWholeStripe()));
     plan_.MarkPresent(row, plan_.GetDataChunks());

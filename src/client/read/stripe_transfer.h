@@ -1,6 +1,7 @@
 // Requests the blocks of one stripe as the scheduler grants them, and replaces late requests.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <list>
 #include <memory>
@@ -120,7 +121,15 @@ class StripeTransfer final : public ScheduledTransfer {
   void ContinueAndNotify();
   void TracePhase();
 
+  // Defined in stripe_transfer_spread.cc.
+  // Returns whether parity holders take a share of the blocks although no holder is late.
+  bool SpreadsOverParity() const;
+  ChunkMask FindLaggingChunks() const;
+  std::optional<BlockRun> ChooseLeastBusyHolder(const ChunkAvailability& availability,
+                                                uint32_t max_row_count);
+
   // Defined in stripe_transfer_lateness.cc.
+  static Duration FindMedian(absl::InlinedVector<Duration, kMaxChunkCount> durations);
   bool IsOvertaken(const Request& request);
   Duration GetSilenceMargin() const;
   TimePoint GetLastActivityTime(const Request& request);
@@ -158,6 +167,8 @@ class StripeTransfer final : public ScheduledTransfer {
   TimePoint expectation_time_;
   // The durations of the latest requests that completed in time, each for one block.
   absl::InlinedVector<Duration, kMaxChunkCount> block_durations_;
+  // For each chunk, that of its latest such request as a whole, or 0.
+  std::array<Duration, kMaxChunkCount> request_durations_{};
   // Chunks with a failed or late request to a holder since their last verified block.
   ChunkMask failing_chunks_ = 0;
   std::optional<TimePoint> shortage_start_time_;  // Since when the sources have not sufficed.

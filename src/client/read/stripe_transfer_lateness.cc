@@ -22,6 +22,12 @@ constexpr int kMaxUnansweredProbeCount = 6;
 
 }  // namespace
 
+Duration StripeTransfer::FindMedian(absl::InlinedVector<Duration, kMaxChunkCount> durations) {
+  auto* const median = durations.begin() + durations.size() / 2;
+  std::nth_element(durations.begin(), median, durations.end());
+  return *median;
+}
+
 // The holder of such a request is probably waiting for a core. That is not worth a replacement yet,
 // but its requests would soon fill the window while the link is idle.
 bool StripeTransfer::IsOvertaken(const Request& request) {
@@ -63,11 +69,8 @@ TimePoint StripeTransfer::GetDeadline(const Request& request, Duration margin) {
     replacement_time = scheduler_.GetWindow().GetTransferTime(
         request.size_bytes * options_.stripe.GetChunkCount() + scheduler_.GetOutstandingBytes());
   } else if (!block_durations_.empty()) {
-    auto durations = block_durations_;
-    auto* const median = durations.begin() + durations.size() / 2;
-    std::nth_element(durations.begin(), median, durations.end());
     replacement_time = std::max<Duration>(
-        *median * GetBlockCount(request.size_bytes),
+        FindMedian(block_durations_) * GetBlockCount(request.size_bytes),
         scheduler_.GetWindow().GetTransferTime(scheduler_.GetOutstandingBytes()));
   }
   // A request that still delivers is replaced only if a new one would finish sooner.
@@ -86,8 +89,9 @@ void StripeTransfer::RecordCompletion(const Request& request) {
   scheduler_.RecordRequestOutcome(/*is_late=*/false);
   context_.state.health.RecordTimelyTransfer(sources_[request.source_index].GetAddress());
   if (block_durations_.size() == kMaxChunkCount) block_durations_.erase(block_durations_.begin());
-  block_durations_.push_back((request.progress_time - request.request_time) /
-                             GetBlockCount(request.size_bytes));
+  const Duration duration = request.progress_time - request.request_time;
+  block_durations_.push_back(duration / GetBlockCount(request.size_bytes));
+  request_durations_[request.run.chunk_index] = duration;
 }
 
 void StripeTransfer::DetectLateRequests() {
