@@ -68,6 +68,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Coding chunks that are not in the cache](coding.md)
 - [Compression: block size, filters and codecs](compression.md)
 - [Straggler policy](straggler-policy.md)
+- [Waiting for the slowest holder](slowest-holder.md)
 - [Transfer scheduling](transfer-scheduling.md)
 - [One schedule for a host](host-schedule.md)
 - [Stalls, slow senders and long paths](stalls-and-long-paths.md)
