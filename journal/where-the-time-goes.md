@@ -96,7 +96,7 @@ Filling the cache is the one phase that ends. Each host wrote 4 GB, or 5.3 with 
 **At half of the user's load, the p99 fell from 4.3 to 2.2 times the limit,** and with faults from 4.1 to 2.6. The wait for the link has left the tail. The p50 is still 3.4 to 4 times its limit.
 The user's full load is now carried, but with a p99 of 14 to 21 times the limit, and 23 to 38 with TLS.
 
-### What stands in the way
+### What stood in the way
 
 - **The slowest hosts are overloaded.** The load is 140 MB/s plus 23 of uploads, and plain TCP gave the slowest host 115. The last tenth have only 14 to 18% of their cores idle, while the kernel, the tunnel and stolen time take 56 to 66%. Their backlog is the p99:
   `start_delay` and `link`. Only fewer bytes help there, as from the host cache. The limit is too low for them, because it leaves out the uploads and the product's own CPU time.
@@ -105,3 +105,7 @@ The user's full load is now carried, but with a p99 of 14 to 21 times the limit,
   That this is the cause is an inference: the trace does not name nodes yet.
 - **Sets** fill the cache at a third of the probe's rate. They have no trace.
 - **TLS** takes 9 points of the hosts' cores and 7 of the nodes'. On hosts that are nearly saturated, that doubles the latency.
+
+## After the spread over parity holders, and at 1,000 nodes
+
+Does [the spread](slowest-holder.md) lower the p99 too, on hosts that are short of CPU time? Does a cluster grow from 200 to 1,000 nodes under load without a miss, and do 1,000 nodes hold the tail when they do not share 32 cores?

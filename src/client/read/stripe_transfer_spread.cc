@@ -17,7 +17,8 @@ constexpr uint64_t kMaxSpreadBytesPerSecond = 2'000'000'000;
 // Replicas have their own spread, and a limit on parity memory needs the rows in order.
 bool StripeTransfer::SpreadsOverParity() const {
   const uint64_t bytes_per_second = scheduler_.GetWindow().GetTransferSize(1s);
-  return plan_.IsWholeStripe() && bytes_per_second >= kMinSpreadBytesPerSecond &&
+  return context_.state.tuning.spread_over_parity && plan_.IsWholeStripe() &&
+         bytes_per_second >= kMinSpreadBytesPerSecond &&
          bytes_per_second <= kMaxSpreadBytesPerSecond && !sources_.HasReplicas() &&
          !options_.scratch_allocator.HasLimit() && !context_.state.tuning.max_parity_row_count;
 }

@@ -44,6 +44,8 @@ Result<ClientTuning> ParseClientTuning(std::string_view text) {
     } else if (name == "remember_slow_nodes") {
       ASSIGN_OR_RETURN(const int flag, ParseCount(name, value, 0, 1));
       tuning.remember_slow_nodes = flag == 1;
+    } else if (name == "spread_over_parity") {
+      ASSIGN_OR_RETURN(tuning.spread_over_parity, ParseCount(name, value, 0, 1));
     } else if (name == "transfer_threads") {
       ASSIGN_OR_RETURN(const int flag, ParseCount(name, value, 0, 1));
       tuning.use_transfer_threads = flag == 1;

@@ -26,6 +26,8 @@ struct ClientTuning {
   // Whether an operation avoids the nodes that were late in earlier operations. Without it, every
   // get behaves like the first get of a new client.
   bool remember_slow_nodes = true;
+  // Whether parity holders take blocks from slower holders. See journal/slowest-holder.md.
+  bool spread_over_parity = true;
   // Whether idle cores help to transfer and code one large object.
   bool use_transfer_threads = true;
   // The rows for which a get holds parity at a time. Unset: no limit, so that decoding can fill any
