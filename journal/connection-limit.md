@@ -25,6 +25,8 @@ Only the last was built. The others' numbers are estimates.
 The limit applies to descriptor numbers in each table, and `close_range(CLOSE_RANGE_UNSHARE)` gives a thread an empty one. The thread keeps its duplicate for the connection's life, so parking is an `epoll_ctl` and a `close`.
 Calls only reserve their sockets, and the flush at the end of the iteration fetches them together. A full table adds another thread. Since parking is cheap, idle connections now take a quarter of the limit instead of half.
 
+The kernel also limits the descriptors that one user has in transit to `ulimit -n`. A hand-over that meets that limit closes its connections, as before.
+
 A parked socket has no events. That is no new state: a client's loop does not run between calls either, so a request on a reused connection was already sent again after a failure.
 
 ## Measurements

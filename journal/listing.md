@@ -100,6 +100,8 @@ A thirtieth of the traffic leaves each 255 bytes, of which three TCP headers tak
 **Gets beside listings.** On 200 nodes, 1,000 listings a second send each node 800 requests, of about 200 groups and 6 keys. `listing.py --nodes 16 --groups 256 --files 6` gives a node the same work. Each request then costs 50 us, so they take
 4 to 5% of a node's thread. With those nodes and all clients on 8 cores, the get p99 rose from 6.2 to 9.8 ms, but its base shows that they waited for cores. Whether it stays within 10% on separate machines is not measured.
 
+The simulator's keys have no slash, so a scratch build also took `-` and `1` for separators. 300 seeds with 139,564 listings and 3,650 builds of a filter passed.
+
 **A listing that began before it had a map.** `simulate run --listings --seed 138` found a settled listing with a later write. Its clock started with its first request. It now starts with the call.
 
 ## On an idle machine

@@ -246,13 +246,14 @@ TEST(PreSharedKeysTest, ClientKeyEndsWithItsLifetimeOrItsToken) {
 }
 
 TEST_F(ConnectionTlsTest, ServerAnswersEveryClientOfABurst) {
-  StartLoops(TlsMode::kRequired, TlsMode::kRequired);
+  StartServer(
+      {.credentials = *Credentials::LoadForServer({token_file.GetPath()}), .stall_timeout = 1h});
   const Credentials credentials =
       *Credentials::LoadForClient(token_file.GetPath(), {TlsMode::kRequired});
   std::vector<std::unique_ptr<EventLoop>> clients(100);
   std::vector<std::unique_ptr<TestCall>> calls;
   for (auto& loop : clients) {
-    loop = CreateLoop({.credentials = credentials});
+    loop = CreateLoop({.credentials = credentials, .stall_timeout = 1h});
     calls.push_back(StartCall(*loop, address, {}));
     loop->Poll();
   }

@@ -89,10 +89,12 @@ class ParkedConnectionTest : public LoopbackTest {
   void SetUp() override {
     StartServerOn("0.0.0.0:0");
     StartClient({.credentials = *Credentials::LoadForClient(token_file.GetPath(), kTls),
-                 .connection_limit = CreateDescriptorLimit(4)});
+                 .connection_limit = CreateDescriptorLimit(4),
+                 .stall_timeout = 1h});
   }
   void StartServerOn(const std::string& text) {
-    server = CreateLoop({.credentials = *Credentials::LoadForServer({token_file.GetPath()}, kTls)});
+    server = CreateLoop({.credentials = *Credentials::LoadForServer({token_file.GetPath()}, kTls),
+                         .stall_timeout = 1h});
     address = *server->Listen(*ResolveAddress(text), EchoRequest);
   }
   void CallEachAddress(size_t count) {
@@ -118,6 +120,13 @@ TEST_F(ParkedConnectionTest, CallsReuseTheirConnections) {
   EXPECT_GT(GetCounter(*client, "net.connection_unparked"), 0);
   client.reset();
   PollUntil({server.get()}, [&] { return server->GetConnectionCount() == 0; });
+}
+
+TEST_F(ParkedConnectionTest, IdleLoopKeepsOnlyHalfOfItsDescriptorLimit) {
+  CallEachAddress(20);
+  const uint64_t previous_count = GetCounter(*client, "net.connection_unparked");
+  CallEachAddress(20);
+  EXPECT_GE(GetCounter(*client, "net.connection_unparked") - previous_count, 18);
 }
 
 TEST_F(ParkedConnectionTest, RestartOfTheServerFailsNoCall) {

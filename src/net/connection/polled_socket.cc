@@ -50,6 +50,13 @@ void ConnectionLimit::EvictExcessSockets() {
   // Parking is cheap, so only busy sockets use the whole limit.
   const size_t max_count = std::min(allowed_socket_count_, max_socket_count_ / (can_park_ ? 2 : 1));
   while (sockets_.size() > max_count && EvictIdleSocketLocked()) continue;
+  has_excess_sockets_ = can_park_ && sockets_.size() > max_count;
+}
+
+void ConnectionLimit::ParkExcessSockets() {
+  if (!has_excess_sockets_) return;
+  const std::lock_guard lock(mutex_);
+  EvictExcessSockets();
 }
 
 void ConnectionLimit::RestoreSockets(std::span<PolledSocket* const> sockets) {

@@ -29,6 +29,8 @@ class ConnectionLimit {
   // Returns whether another socket may have a descriptor, and evicts one if that is necessary.
   bool AdmitSocket();
   bool HasSockets();
+  // Parks the sockets beyond the limit for idle ones that were busy when it was last applied.
+  void ParkExcessSockets();
   // Acquires those of the reserved `sockets` that get a descriptor, and closes the others.
   void RestoreSockets(std::span<PolledSocket* const> sockets);
 
@@ -45,6 +47,7 @@ class ConnectionLimit {
   const size_t max_socket_count_;
   const bool can_park_;
   DescriptorStore store_;
+  std::atomic<bool> has_excess_sockets_ = false;
   std::mutex mutex_;  // Guards the members below.
   // Below max_socket_count_ while the host program needs the descriptors.
   size_t allowed_socket_count_ = max_socket_count_;

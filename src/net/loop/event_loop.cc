@@ -293,6 +293,7 @@ void EpollEventLoop::RunAsOwner(absl::FunctionRef<void()> run) {
   FlushConnections();
   run();
   FlushConnections();
+  context_.connection_limit->ParkExcessSockets();  // The loop may not run again for hours.
   SwapStagingBuffer(staging_buffer_);
 }
 
