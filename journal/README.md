@@ -95,6 +95,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Datasets that lose parts](dataset-losses.md)
 - [Ordering a write against a reset without clocks](reset-order.md)
 - [Snapshots](snapshots.md)
+- [Reading datasets through libraries](dataset-read-speed.md)
 - [Dataclasses without pickle, and joblib](records-and-joblib.md)
 - [One copy of the rules for lost files](dataset-rules.md)
 - [Gateway: threads and large replies](gateway.md)

@@ -16,6 +16,9 @@ Functions that return a dataclass or a named tuple were shared only with `allow_
 Skipping the constructor was not enough. A set of the objects calls `__hash__`, and the generated one reads the fields through descriptors and `__getattribute__`.
 Freeing an object calls `__del__`, and an attribute of a lazy module imports it. The first three refuse the class, and the lookup reads only dictionaries.
 
+An independent check then ran code after all. A stored description could pass such an object to another decoder, which called `to_series` on it, and the writer had set that attribute
+to a dataclass with `__call__`. Records are now decoded only as elements of containers, never as the operand of a decoder. A class with `__call__`, and an attribute that hides a method, are refused.
+
 With `allow_pickle=True` these objects are still pickled, because release 0.3.1 reads that, and its readers need not import the module first.
 
 ## joblib

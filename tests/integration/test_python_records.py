@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 
 from stripecache import Client, DecodeError
+from stripecache._codecs import objects, packed_values, records
 
 T = typing.TypeVar("T")
 Pair = collections.namedtuple("Pair", "left right")
@@ -77,6 +78,26 @@ class WithBase(dict):
     path: str
 
 
+@dataclasses.dataclass
+class WithCall:
+    path: str
+
+    def __call__(self):
+        calls.append("__call__")
+
+
+@dataclasses.dataclass
+class Lazy:
+    path: str
+
+    def record_call(self, *arguments):
+        calls.append("method")
+        return iter([])
+
+    __iter__ = __getitem__ = __index__ = __radd__ = __rmul__ = to_series = record_call
+    index = property(record_call)
+
+
 class Plain:
     path: str
 
@@ -118,10 +139,38 @@ def test_writer_cannot_name_a_class_whose_code_would_run(cache, key, unsafe, mon
     assert not calls
 
 
-@pytest.mark.parametrize("unsafe", [WithFinalizer, WithHash, WithProperty, WithBase])
+@pytest.mark.parametrize("unsafe", [WithFinalizer, WithHash, WithProperty, WithBase, WithCall])
 def test_class_that_a_reader_refuses_is_not_stored(cache, key, unsafe):
     with pytest.raises(TypeError, match=f"{unsafe.__name__} .*allow_pickle"):
         cache.set_object(key, unsafe("/"))
+
+
+@pytest.mark.parametrize(
+    "wrap_batch",
+    [
+        *(lambda x, tag=tag: ["converted", tag, [x]] for tag in packed_values.CONVERSIONS),
+        lambda x: ["scalars", x],
+        lambda x: ["vectors", ["literal", [1]], x],
+        lambda x: ["list", x, []],
+        lambda x: ["dict", x, [], []],
+        lambda x: ["bytes", x, [0, 0]],
+        lambda x: ["object_arrays", [x], []],
+    ],
+)
+def test_writer_cannot_pass_a_record_to_a_decoder(wrap_batch):
+    regions = packed_values.AlignedParts()
+    batch = packed_values.ValueEncoder(regions, allows_records=True).encode_batch([Lazy("/")])
+    parts = objects.prepend_description([wrap_batch(batch)], regions)
+    data = b"".join([objects.PACKED_VALUE_HEADER, *parts])
+    calls.clear()
+    with pytest.raises(DecodeError):
+        objects.decode_object(objects.DESCRIBED_CONTENT_TYPE, data, allow_pickle=False)
+    assert not calls
+
+
+def test_attribute_cannot_hide_a_method():
+    with pytest.raises(TypeError, match="hides the method"):
+        records.RecordLayout(Lazy).build_record({"path": "/", "to_series": None})
 
 
 def test_reader_imports_no_module(cache, key, monkeypatch):

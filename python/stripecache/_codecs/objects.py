@@ -101,7 +101,7 @@ def decode_object(content_type: str, data: bytes | memoryview, allow_pickle: boo
             return pickle.loads(data)
         if is_packed_value(content_type, data):
             description, regions = split_description(memoryview(data)[len(PACKED_VALUE_HEADER) :])
-            (value,) = ValueDecoder(regions).decode_values(description)
+            (value,) = ValueDecoder(regions, allows_records=True).decode_values(description)
             return value
         if content_type in FORMATS:
             return load_codec(content_type).decode_value(data)

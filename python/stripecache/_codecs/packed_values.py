@@ -76,7 +76,8 @@ class ValueEncoder:
         tag = find_conversion_tag(value_type)
         if tag == "numpy_scalar" and values[0].dtype.kind in "biufc":
             return ["scalars", self.encode_arrays([import_module("numpy").array(values)])]
-        return ["converted", tag, self.encode_values(map(CONVERSIONS[tag].encode_payload, values))]
+        payloads = map(CONVERSIONS[tag].encode_payload, values)
+        return ["converted", tag, ValueEncoder(self.regions).encode_values(payloads)]
 
     def encode_numbers(self, values: list[Any]) -> list[object]:
         if len(values) < MIN_PACKED_COUNT:
@@ -104,7 +105,7 @@ class ValueEncoder:
         if len(arrays) >= MIN_PACKED_COUNT and all(value.ndim == 1 for value in arrays):
             joined = import_module("numpy").concatenate(arrays, dtype=dtype)
             lengths = self.encode_numbers(list(map(len, arrays)))
-            return ["vectors", lengths, self.encode_arrays([joined])]
+            return ["vectors", lengths, ValueEncoder(self.regions).encode_arrays([joined])]
         if dtype.kind == "O":
             elements = self.encode_values(chain.from_iterable(value.flat for value in arrays))
             return ["object_arrays", self.encode_values(value.shape for value in arrays), elements]
@@ -123,15 +124,20 @@ def join_strings(values: list[Any]) -> list[bytes]:
 class ValueDecoder:
     """Builds arrays and tables that share memory with `regions`."""
 
-    def __init__(self, regions: memoryview) -> None:
-        self.regions = regions
+    def __init__(self, regions: memoryview, *, allows_records: bool = False) -> None:
+        self.regions, self.allows_records = regions, allows_records
+
+    @property
+    def operands(self) -> "ValueDecoder":
+        """For values whose methods decoding calls. Those of a record are the writer's choice."""
+        return ValueDecoder(self.regions) if self.allows_records else self
 
     def decode_values(self, batches: list[Any]) -> Iterator[Any]:
         # Resuming a generator lets other threads take the GIL, even inside a call such as list().
         return chain.from_iterable(self.decode_batch(batch) for batch in batches)
 
     def decode_bounds(self, lengths: Any) -> Iterator[tuple[int, int]]:
-        return pairwise(accumulate(self.decode_batch(lengths), initial=0))
+        return pairwise(accumulate(self.operands.decode_batch(lengths), initial=0))
 
     def split_sequence(self, sequence: Sequence[object], lengths: Any) -> list[Any]:
         return [sequence[start:end] for start, end in self.decode_bounds(lengths)]
@@ -152,16 +158,16 @@ class ValueDecoder:
                 return [data[start:end].tobytes() for start, end in self.decode_bounds(lengths)]
             case ["dict", lengths, keys, values]:
                 items = zip(self.decode_values(keys), self.decode_values(values), strict=True)
-                return [dict(islice(items, length)) for length in self.decode_batch(lengths)]
+                return [dict(islice(items, x)) for x in self.operands.decode_batch(lengths)]
             case [name, lengths, elements] if name in CONTAINER_TYPES:
                 kind, values = CONTAINER_TYPES[name], self.decode_values(elements)
-                return [kind(islice(values, length)) for length in self.decode_batch(lengths)]
+                return [kind(islice(values, x)) for x in self.operands.decode_batch(lengths)]
             case ["mixed", location, groups]:
                 iterators = [iter(self.decode_batch(group)) for group in groups]
                 return [next(iterators[code]) for code in get_region(self.regions, location)]
             case ["converted", tag, payloads]:
-                return map(CONVERSIONS[tag].decode_payload, self.decode_values(payloads))
-            case ["records", class_description, states]:
+                return map(CONVERSIONS[tag].decode_payload, self.operands.decode_values(payloads))
+            case ["records", class_description, states] if self.allows_records:
                 return decode_records(class_description, self.decode_values(states))
             case ["separate", content_type, locations]:
                 decode_value = load_codec(content_type).decode_value
@@ -169,15 +175,15 @@ class ValueDecoder:
             case ["chained", batches]:
                 return self.decode_values(batches)
             case ["scalars", joined]:
-                return chain.from_iterable(self.decode_batch(joined))
+                return chain.from_iterable(self.operands.decode_batch(joined))
             case ["vectors", lengths, joined]:
-                (vector,) = self.decode_batch(joined)
+                (vector,) = self.operands.decode_batch(joined)
                 vectors = self.split_sequence(vector, lengths)
                 return list(load_codec(NUMPY_CONTENT_TYPE).align_vectors(vectors))
             case ["object_arrays", shapes, elements]:
                 values, read_array = self.decode_values(elements), import_module("numpy").fromiter
                 return [
                     read_array(values, object, math.prod(shape)).reshape(shape)
-                    for shape in self.decode_values(shapes)
+                    for shape in self.operands.decode_values(shapes)
                 ]
         raise ValueError(f"the stored description {description!r:.200} is not supported")

@@ -5,6 +5,7 @@ The writer chooses the class, so decoding imports no module and calls no method 
 
 import abc
 import contextlib
+import functools
 import sys
 from collections.abc import Iterable
 from types import FunctionType, GetSetDescriptorType, MemberDescriptorType
@@ -62,18 +63,31 @@ class RecordLayout:
             return "has a built-in base class with state of its own"
         if "__del__" in attributes:
             return "defines __del__, which a reader would run on the writer's data"
+        if "__call__" in attributes:
+            return "defines __call__, so a writer could store it where a reader expects a function"
         # A set or the keys of a dict call these during decoding.
         is_hashable = attributes["__hash__"] is not None
         names = ("__hash__", "__eq__", "__getattr__") if is_hashable else ()
         for name in "__getattribute__", *names:
             if name in attributes and is_user_method(attributes[name]):
                 return f"defines {name}, which a reader would run on the writer's data"
+        fields = attributes.get("__dataclass_fields__", {}).values()
+        if is_hashable and any(x.compare and x.hash is False for x in fields):
+            return "compares a field that it does not hash, which can have its own __eq__"
         descriptor_types = GetSetDescriptorType, MemberDescriptorType
         for name in "__dict__", *(() if self.is_tuple else self.fields):
             attribute_type = type(attributes.get(name))
             if hasattr(attribute_type, "__get__") and attribute_type not in descriptor_types:
                 return f"computes {name} with a descriptor"
         return None
+
+    def check_attribute_name(self, name: object) -> None:
+        if type(name) is not str:
+            raise TypeError(f"an attribute name has the type {type(name).__name__}")
+        attribute_type = type(self.attributes.get(name))
+        is_state = attribute_type in (functools.cached_property, MemberDescriptorType)
+        if hasattr(attribute_type, "__get__") and not is_state:
+            raise TypeError(f"an attribute hides the method {self.record_class.__name__}.{name}")
 
     def read_state(self, record: Any) -> object:
         state = dict(getattr(record, "__dict__", {}))
@@ -84,6 +98,8 @@ class RecordLayout:
                     f"the {type(record).__qualname__} has attributes besides its fields"
                 )
             return tuple(tuple.__iter__(record))
+        for name in state:
+            self.check_attribute_name(name)
         for name, slot in self.slots.items():
             with contextlib.suppress(AttributeError):  # The slot is empty.
                 state[name] = slot.__get__(record)
@@ -96,6 +112,7 @@ class RecordLayout:
             return tuple.__new__(self.record_class, state)
         record: object = object.__new__(self.record_class)
         for name, value in dict.items(state):
+            self.check_attribute_name(name)
             if name in self.slots:
                 self.slots[name].__set__(record, value)
             else:
