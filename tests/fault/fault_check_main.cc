@@ -177,7 +177,10 @@ void AddCommands(Command& program, Options& options) {
 
   Command zone = add_local_command("zone", "Cut off two zones in turn, each for --duration");
   zone.AddFlag("--kill", &options.kills_nodes, "Kill their nodes instead of isolating them");
-  zone.SetAction([&] { return CheckZoneOutages(options, options.kills_nodes); });
+  zone.SetAction([&] {
+    if (options.cluster.zone_count == 0) options.cluster.zone_count = 3;
+    return CheckZoneOutages(options, options.kills_nodes);
+  });
 
   add_local_command("stop", "Send SIGTERM to half of the nodes of a local cluster").SetAction([&] {
     // The other half ends with that share of its memory in use.

@@ -327,8 +327,7 @@ Status CheckRackOutage(const LocalCheckOptions& options, int rack_count, bool pa
   return FinishRun(run, outage);
 }
 
-Status CheckZoneOutages(LocalCheckOptions options, bool kills_nodes) {
-  if (options.cluster.zone_count == 0) options.cluster.zone_count = 3;
+Status CheckZoneOutages(const LocalCheckOptions& options, bool kills_nodes) {
   LocalRun run;
   RETURN_IF_ERROR(StartRun(options, run));
   Workload& workload = *run.workload;

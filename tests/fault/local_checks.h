@@ -30,7 +30,7 @@ Status CheckRackOutage(const LocalCheckOptions& options, int rack_count, bool pa
 // One zone is isolated or killed for the duration of the workload. Once `status` reports that a
 // zone may fail again, the same happens to a second one. No call may fail or miss. The default is 3
 // zones.
-Status CheckZoneOutages(LocalCheckOptions options, bool kills_nodes);
+Status CheckZoneOutages(const LocalCheckOptions& options, bool kills_nodes);
 
 // Half of the nodes get SIGTERM at once. They start again when all of them have exited, so the
 // other half must be able to hold every stripe.

@@ -1,6 +1,8 @@
 """Zones on real processes: outages under load, `status`, and the conversion of a cluster."""
 
+import os
 import re
+import signal
 
 import pytest
 
@@ -21,6 +23,8 @@ def has_warning(cluster, text):
     return any(text in warning for warning in cluster.get_status()["warnings"])
 
 
+# Without a zone a stripe has no spare chunk, so a node that a sanitizer stalls is one too many.
+@pytest.mark.release_only
 @pytest.mark.parametrize("options", [[], ["--kill"]], ids=["isolate", "kill"])
 def test_no_call_fails_while_one_zone_after_another_is_lost(run_fault_check, options):
     load = ["--copy-time=4s", "--fill=50", "--calls=0", "--rate=150", "--duration=5s"]
@@ -40,8 +44,8 @@ def test_status_follows_the_loss_of_a_zone(start_cluster):
     assert [node["zone"] for node in nodes] == [f"zone-{index % 3}" for index in range(9)]
     assert [node["zone"] for node in status["nodes"]] == [node["zone"] for node in nodes]
 
-    for index in 1, 4, 7:
-        cluster.inject_fault("kill", index)
+    for node in nodes[1::3]:
+        os.kill(node["pid"], signal.SIGKILL)
 
     assert cluster.get_value("key") == value
     assert not cluster.get_status()["failure_tolerance"]["zones"]
@@ -66,7 +70,7 @@ def test_reload_with_zones_and_enable_zones_convert_a_cluster(manual_cluster, tm
     manual_cluster.run_command("set", "key", input=b"value")
     for path in paths:
         path.write_text(f"memory = 64MB\nzone = {path.stem}\n")
-    manual_cluster.run_command("reload")
+    manual_cluster.run_command("reload", "--observation-time=1s")
 
     def get_status_text():
         return manual_cluster.run_command("status").stdout.decode()
