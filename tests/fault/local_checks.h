@@ -28,8 +28,7 @@ Status CheckContinuousFaults(const LocalCheckOptions& options, Duration repair_t
 Status CheckRackOutage(const LocalCheckOptions& options, int rack_count, bool pauses_nodes);
 
 // One zone is isolated or killed for the duration of the workload. Once `status` reports that a
-// zone may fail again, the same happens to a second one. No call may fail or miss. The default is 3
-// zones.
+// zone may fail again, the same happens to a second one. No call may fail or miss.
 Status CheckZoneOutages(const LocalCheckOptions& options, bool kills_nodes);
 
 // Half of the nodes get SIGTERM at once. They start again when all of them have exited, so the
