@@ -21,6 +21,7 @@ from runner import Cluster, format_median_and_worst, format_table, start_cluster
 import stripecache
 
 DIRECTORY_COUNT = 20
+MIN_GET_COUNT = 10_000
 # The number of names that the call must return, and the call.
 Query = tuple[int, Callable[[Any], list[str]]]
 
@@ -110,7 +111,7 @@ def list_at_rate(address: str, rate: float, total_count: Any) -> None:
             total_count.value += 1
 
 
-def measure_gets(cluster: Cluster, rate: float, process_count: int) -> list[float]:
+def measure_gets(cluster: Cluster, rate: float, process_count: int, get_rate: int) -> list[float]:
     """Returns the rate of listings that was reached, and the gets' p50 and p99."""
     count = multiprocessing.Value("q", 0)
     arguments = (cluster.address, rate / process_count, count)
@@ -121,7 +122,8 @@ def measure_gets(cluster: Cluster, rate: float, process_count: int) -> list[floa
     start_time = time.monotonic()
     for process in processes:
         process.start()
-    gets = cluster.run_bench("--logical-bytes=200MB", "--rate=2500", "--duration=6s")["get"]
+    load = f"--rate={get_rate}", f"--duration={MIN_GET_COUNT // get_rate + 1}s"
+    gets = cluster.run_bench("--logical-bytes=200MB", *load)["get"]
     reached_rate = count.value / (time.monotonic() - start_time)
     for process in processes:
         process.kill()
@@ -130,7 +132,10 @@ def measure_gets(cluster: Cluster, rate: float, process_count: int) -> list[floa
 
 def print_get_latencies(cluster: Cluster, options: argparse.Namespace) -> None:
     rounds = [
-        [measure_gets(cluster, rate, options.processes) for rate in (0, options.rate)]
+        [
+            measure_gets(cluster, rate, options.processes, options.get_rate)
+            for rate in (0, options.rate)
+        ]
         for _ in range(options.rounds)
     ]
     rows = (
@@ -151,6 +156,7 @@ def main() -> None:
     parser.add_argument("--descriptors", type=int, nargs="+", default=[8192], help="ulimit -n")
     parser.add_argument("--rate", type=float, default=0, help="listings per second beside gets")
     parser.add_argument("--processes", type=int, default=16, help="that share --rate")
+    parser.add_argument("--get-rate", type=int, default=2500, help="gets per second")
     options = parser.parse_args()
     arguments = f"--nodes={options.nodes}", f"--groups={options.groups}", "--memory=64MB"
     with start_cluster(*arguments) as cluster:

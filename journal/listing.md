@@ -98,7 +98,8 @@ A thirtieth of the traffic leaves each 255 bytes, of which three TCP headers tak
 | Relays that combine the listings of many clients | Bounds each node's wakeups, but puts a process that can pause on the path, and leaves a single listing as it is |
 
 **Gets beside listings.** On 200 nodes, 1,000 listings a second send each node 800 requests, of about 200 groups and 6 keys. `listing.py --nodes 16 --groups 256 --files 6` gives a node the same work. Each request then costs 50 us, so they take
-4 to 5% of a node's thread. With those nodes and all clients on 8 cores, the get p99 rose from 6.2 to 9.8 ms, but its base shows that they waited for cores. Whether it stays within 10% on separate machines is not measured.
+4 to 5% of a node's thread. With those nodes and all clients on 8 cores, the get p99 rose from 6.2 to 9.8 ms, and at 1,000 gets a second from about 3 to 5 and 8.
+A control sent the listings to a second cluster on the same cores, which raised the p99 as much: 13, 9, 8 and 110 ms, against 6, 7, 15 and 10 for the same cluster and 12, 5, 4 and 9 without listings. So these runs measure the wait for a core. Whether it stays within 10% on separate machines is not measured.
 
 The simulator's keys have no slash, so a scratch build also took `-` and `1` for separators. 300 seeds with 139,564 listings and 3,650 builds of a filter passed.
 
