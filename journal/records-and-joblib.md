@@ -26,3 +26,4 @@ With `allow_pickle=True` these objects are still pickled, because release 0.3.1 
 joblib stores a function's code in one file, and clears the results when the code differs. If that file is missing, it writes the new code and keeps the results.
 A backend that maps files to keys would therefore return results of old code after one eviction. Each result's key has the digest of the code instead.
 joblib does not pass the code to a read, so each thread remembers the code that joblib last read or stored for the function.
+A first version otherwise assumed the stored code. But `call` checks none, so a process with changed code replaced the results of the old one. Only loads assume it now.

@@ -20,6 +20,10 @@ CallId = Sequence[str]  # The function's path, and then the hash of the argument
 MISSING = object()
 
 
+def hash_code(code: bytes) -> str:
+    return hashlib.sha256(code).hexdigest()[:32]
+
+
 class CodeDigests(threading.local):
     """Tells which code of a function the calling thread runs, which joblib does not pass.
 
@@ -32,7 +36,7 @@ class CodeDigests(threading.local):
         self._read_digests: dict[str, tuple[str, str | None]] = {}
 
     def record_code(self, function_path: str, code: bytes, *, is_stored: bool) -> None:
-        digest = hashlib.sha256(code).hexdigest()[:32]
+        digest = hash_code(code)
         if is_stored:
             self._stored_digests[function_path] = digest
         self._read_digests[function_path] = digest, self._stored_digests.get(function_path)
@@ -83,12 +87,18 @@ class StripecacheStoreBackend(StoreBackendBase, StoreBackendMixin):
     def _get_function_prefix(self, call_id: CallId) -> str:
         return os.path.join(self.location, call_id[0], "")
 
-    def _get_item_prefix(self, call_id: CallId) -> str:
-        """Raises FileNotFoundError if the function's code is unknown."""
-        if code_digests.find_digest(call_id[0]) is None:
-            self.get_cached_func_code(call_id)  # For a shelved result from another process.
-        digest = code_digests.find_digest(call_id[0])
-        return f"{self._get_function_prefix(call_id)}{digest}/{call_id[1]}/"
+    def _get_item_prefix(self, call_id: CallId, *, is_write: bool = False) -> str:
+        """Raises FileNotFoundError if the function's code is unknown.
+
+        joblib compares no code before `call`, or before it loads a shelved result. Only the latter
+        may assume the stored code.
+        """
+        prefix, digest = self._get_function_prefix(call_id), code_digests.find_digest(call_id[0])
+        if digest is None:
+            if is_write or (code := self._client.get(prefix + "code")) is None:
+                raise FileNotFoundError(f"joblib has not yet checked the code of {call_id[0]}")
+            digest = hash_code(code)
+        return f"{prefix}{digest}/{call_id[1]}/"
 
     def store_cached_func_code(self, call_id: CallId, func_code: str | None = None) -> None:
         if func_code is not None:
@@ -121,7 +131,7 @@ class StripecacheStoreBackend(StoreBackendBase, StoreBackendMixin):
 
     def dump_item(self, call_id: CallId, item: object, verbose: int = 1) -> None:
         with warn_of_failure(FileNotFoundError, TypeError, ValueError):
-            key = self._get_item_prefix(call_id) + "output"
+            key = self._get_item_prefix(call_id, is_write=True) + "output"
             self._client.set_object(key, item, self._ttl, allow_pickle=self._allows_pickle)
 
     def get_metadata(self, call_id: CallId) -> Any:
@@ -131,7 +141,7 @@ class StripecacheStoreBackend(StoreBackendBase, StoreBackendMixin):
 
     def store_metadata(self, call_id: CallId, metadata: dict[str, Any]) -> None:
         with contextlib.suppress(FileNotFoundError), warn_of_failure():
-            key = self._get_item_prefix(call_id) + "metadata"
+            key = self._get_item_prefix(call_id, is_write=True) + "metadata"
             self._client.set_object(key, metadata, self._ttl)
 
     def clear_item(self, call_id: CallId) -> None:

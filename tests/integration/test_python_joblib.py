@@ -19,7 +19,7 @@ options = dict(address=sys.argv[1], timeout=120)
 @joblib.Memory(sys.argv[2], backend="stripecache", backend_options=options, verbose=0).cache
 def scale(number):
     return number * {factor}, uuid.uuid4().hex
-print(*scale(1), *scale(2))
+print(*{call}(1), *{call}(2))
 """
 
 
@@ -34,12 +34,14 @@ def create_memory(cluster, location, **options):
 
 
 def test_processes_share_results_but_never_those_of_other_code(shared_cluster, location, tmp_path):
-    def run_script(factor):
-        (tmp_path / "script.py").write_text(SCRIPT.format(factor=factor))
+    def run_script(factor, call="scale"):
+        (tmp_path / "script.py").write_text(SCRIPT.format(factor=factor, call=call))
         command = [sys.executable, tmp_path / "script.py", shared_cluster.address, location]
         return subprocess.check_output(command, text=True).split()
 
-    assert run_script(3) == run_script(3)
+    first = run_script(3)
+    run_script(4, call="scale.call")
+    assert run_script(3) == first
     cache = Client(shared_cluster.address, timeout=120)
     (code_key,) = (x for x in cache.list_keys(location) if x.endswith("/code"))
     cache.delete(code_key)  # As an eviction would.
