@@ -82,6 +82,21 @@ def test_deadline_ends_calls_long_before_the_timeout(start_cluster):
     assert "deadline" in result.stderr
 
 
+def test_deadline_of_the_file_system_is_no_missing_file(start_cluster):
+    fsspec = pytest.importorskip("fsspec")
+    cluster = start_cluster(nodes=3, parity=1, groups=4)
+    for index in range(3):
+        cluster.inject_fault("pause", index)
+    options = {"address": cluster.address, "timeout": 3600, "deadline": 0.05}
+    filesystem = pickle.loads(pickle.dumps(fsspec.filesystem("stripecache", **options)))
+
+    for name in "cat_file", "exists", "find", "glob", "isdir", "ls", "open", "open_snapshot":
+        with pytest.raises(stripecache.UnavailableError, match="deadline"):
+            getattr(filesystem, name)("directory/file")
+    with pytest.raises(stripecache.RefusedError, match="deadline"):
+        filesystem.pipe_file("directory/file", b"value")
+
+
 def test_deadline_covers_all_reads_of_columns(shared_cluster, monkeypatch):
     frame = pd.DataFrame({"a": range(100_000), "b": range(100_000)})
     stripecache.Client(shared_cluster.address, timeout=60).set_object("columns", frame)
