@@ -3,19 +3,23 @@
 namespace stripecache {
 
 GroupStore* GroupStoreMap::FindGroup(GroupIndex group) const {
-  const auto found = groups_.find(group);
-  return found != groups_.end() ? found->second.get() : nullptr;
+  const auto found = stores_by_group_.find(group);
+  return found != stores_by_group_.end() ? found->second : nullptr;
 }
 
 std::unique_ptr<GroupStore> GroupStoreMap::ExtractGroup(GroupIndex group) {
   const auto found = groups_.find(group);
   if (found == groups_.end()) return nullptr;
+  stores_by_group_.erase(group);
   return std::move(groups_.extract(found).mapped());
 }
 
 GroupStore& GroupStoreMap::GetOrCreateGroup(GroupIndex group) {
   if (GroupStore* store = FindGroup(group)) return *store;
-  return *groups_.try_emplace(group, std::make_unique<GroupStore>(pool_, totals_)).first->second;
+  auto store = std::make_unique<GroupStore>(pool_, totals_);
+  GroupStore& result = *(stores_by_group_[group] = store.get());
+  groups_.try_emplace(group, std::move(store));
+  return result;
 }
 
 void GroupStoreMap::VisitGroups(

@@ -1,6 +1,8 @@
 // The GroupStores of a node, and bounded scans over their ranges.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <string>
 
@@ -59,6 +61,8 @@ class GroupStoreMap {
   MemoryPool& pool_;
   StoreTotals& totals_;
   CrashSafeMap<GroupIndex, std::unique_ptr<GroupStore>> groups_;
+  // Each level of that tree would cost a request a cache miss.
+  absl::flat_hash_map<GroupIndex, GroupStore*> stores_by_group_;
 };
 
 }  // namespace stripecache
