@@ -86,6 +86,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Client threading](client-threading.md)
 - [Isolating calls from each other](call-isolation.md)
 - [One owner for each connection](connection-ownership.md)
+- [The CPU time of a message](cpu-per-message.md)
 
 ## Interfaces
 

@@ -122,15 +122,14 @@ double WaitForCpuMicroseconds(pid_t pid) {
 void RunProbe(const ProbeOptions& options) {
   std::vector<Address> addresses;
   std::vector<pid_t> servers;
-  std::vector<pid_t> clients;
   for (int index = 0; index < kServerCount; ++index) {
     const Listener listener = *OpenListener(*ResolveAddress("127.0.0.1:0"));
     addresses.push_back(listener.address);
     servers.push_back(
         StartProcess([&] { RunServer(listener.socket.Get(), options.delay_microseconds * 1us); }));
   }
-  for (int index = 0; index < kClientCount; ++index)
-    clients.push_back(StartProcess([&] { RunClient(addresses, options); }));
+  std::vector<pid_t> clients(kClientCount);
+  for (pid_t& pid : clients) pid = StartProcess([&] { RunClient(addresses, options); });
   const auto get_time_per_call = [&](const std::vector<pid_t>& pids) {
     return std::transform_reduce(pids.begin(), pids.end(), 0.0, std::plus(),
                                  WaitForCpuMicroseconds) /

@@ -1,0 +1,143 @@
+# The CPU time of a message
+
+**Result.** The five CPU and loopback targets stay missed, and this entry has the limit of each. Half of the CPU time of a small call is less than a program without any protocol
+needs for the same messages. On a link, each saving that was found costs latency, except a faster AES-GCM. Only a hashed look-up of a node's groups was adopted.
+
+## Method
+
+Profiles are `perf record` on 8 reserved cores of a loaded AMD family 26 virtual machine, which has no performance counters. Two equal runs there differ by up to 20%, so three other methods decide:
+
+- **Counts** of system calls, packets and context switches, from tracepoints.
+- **Variants in one cluster.** Each of 200 nodes starts one of the variants, and `/proc/PID/schedstat` gives its CPU time for each wakeup. All variants share the same noise.
+- **A 32-core machine** of family 25, with three alternating rounds. Its cores waited 429, 165 and 131 s for the host's in rounds of 2 minutes, so its latencies are poor. Its build had [the early threshold](#one-wakeup-for-each-reply) unless stated.
+
+## Small calls
+
+`experiments/roofline/fan_out_main.cc` asks 12 of 200 processes for replies of the `scaled` profile's sizes and delay. It has no protocol, index, checksum or background work.
+
+| CPU time for each call, us | clients | servers | in all |
+| --- | --- | --- | --- |
+| the probe, 32 cores, three rounds | 526, 488, 452 | 1,097, 1,022, 958 | 1,623, 1,510, 1,410 |
+| `scaled` in the same rounds | 1,152, 891, 875 | 2,686, 2,251, 2,231 | 3,838, 3,142, 3,106 |
+| the probe, 8 cores | 461 | 946 | 1,407 |
+| the same without the emulated delay | 391 | 533 | 924 |
+
+The probe's call visits 12 nodes. The profile's mean call visits 14.2, because a set visits 16 twice. **So the messages alone take 1.7 to 1.9 ms, and the target is 1.55.**
+A third of that is the timer of the emulated delay. A cheaper emulation would lower the figure, but help no user, so it was left alone.
+
+The other 45% are the product's. No function has over 3% of the samples, and the first one that a woken node calls in each library takes about 1 us, however short it is. So the cost looked like TLB misses:
+
+| variant of the node | us for each wakeup | unchanged nodes in the same run |
+| --- | --- | --- |
+| code copied to huge pages | 70.7 | 58.5 |
+| heap on huge pages | 58.2 | 58.5 |
+| static libstdc++, and immediate binding | 59.9 | 58.5 |
+| no address randomization | 55.1 | 58.5 |
+| the 772 sampled functions linked together, on 346 pages instead of 483 | 55.2 | 55.2 |
+
+That guess was wrong. Private huge pages lose the code that 200 processes share in the L3 cache, and equal addresses help, probably the branch predictor. The cost is in cold caches and predictors, and no link option removes it.
+The largest data structure in the profile was the tree of a node's groups, with 1.7% of the samples at 1,024 groups. A hash table now finds the group. That gain is below the noise of every method here.
+
+**Requests** at half of the profile's rate, for each second: 15,000 reads, 2,400 each of reservations, commits and notices of a saved value, 1,700 uploads, 1,300 notices of a get's outcome, and 3,100 of maintenance, pings and heartbeats.
+Reads are half of them, so a smaller read quorum was the next idea.
+
+**Seven members do not suffice.** Seven of 16 intersect every write quorum, and a flag that the notice of a saved value sets could show that their newest version is on one.
+But a read must also meet the S = N-Q+1 = 7 members that have accepted a new configuration. Seven other members could answer in the old epoch after the new one has saved a write.
+Reads of R members therefore need S = N-R+1 = 10, and a group would then be reset after 7 deaths instead of 10 ([quorum-sizes.md](quorum-sizes.md)). That weakens a promise, so it was not modeled.
+
+### Their latency
+
+A typical get, from the client's system calls in a run with 32 nodes, in us after its start:
+
+| us | step |
+| --- | --- |
+| 0 to 90, or to 190 | The call is posted, the previous call's two unneeded replies are read, and the requests are built. |
+| to 370 | 12 `sendmsg` calls of 15 to 30 us. Each runs the node's TCP stack and interrupts its halted core. |
+| to 840 | The first reply, after the delay of 500 us. |
+| to 1,000 | The tenth reply, which follows the tenth `sendmsg` by the same time. |
+| to 1,050 | The operation ends, and queues its notice. |
+
+Only 4 of 8,146 gets under faults replaced a request, so hedging is not in the p99. The gets from p96 to p98 are slower in every phase, including the load generator's own wakeup, which takes 510 us instead of 56.
+On that loaded machine, the tail is therefore the wait of 216 processes for cores.
+
+Running small reads and writes inside the iteration, instead of [queueing each](connection-ownership.md#options), lowered the clients' share of the CPU time from 27.4, 27.5 and 27.6% to 27.1, 27.3 and 27.0%, with no visible change in latency.
+On links, with I/O threads, it raised the get p50 in all three rounds: 22.6, 18.9 and 13.8 ms against 22.0, 14.0 and 12.6. It was not adopted.
+
+## On a link
+
+One host reads 80% of 10 Gbit/s from 16 nodes, without TLS, in requests of 256 KiB. One run each, in seconds for each GB:
+
+| | stripecache | memcached |
+| --- | --- | --- |
+| the emulated link, TCP's receive path and the wakeups in it (softirq) | 0.93 | 0.66 |
+| the server's send calls | 0.29 | 0.25 |
+| the client's receive calls | 0.17 | 0.19 |
+| waiting for events | 0.32 | 0.21 |
+| the server's user space, with its maintenance | 0.30 | 0.04 |
+| the client's user space, with checksums and the benchmark's check | 0.28 | 0.07 |
+| the rest | 0.16 | 0.04 |
+| **in all** | **2.45** | **1.46** |
+
+The bytes cost the same. The difference of 1 s/GB is 250 us for each request: its packets, one wakeup of a cold node, and two of the client.
+The target of 1.1 times memcached's leaves 0.15 s/GB, so it needs **requests of about 1.7 MiB, which is the whole window** that a switch buffer of 2 MB allows. The link needs [four at once](get-messages.md#larger-requests).
+The [allowance for processing](processing-allowance.md) has since raised requests to at most 448 KiB.
+
+| tried | result |
+| --- | --- |
+| The node copies instead of splicing. `splice` sends 16 pages at a time, which leaves a packet of one segment after each. | 2.47 s/GB instead of 2.45. |
+| I/O threads start after 3 ms of work instead of 0.5, and at once only from 1 MiB. With TLS, at saturation. | 0.80, 0.82 and 0.79 GB/s instead of 0.85, 0.88 and 0.73, for 1.48, 1.46 and 1.38 s/GB in the client instead of 1.47, 1.52 and 1.75. Inconclusive. |
+
+### One wakeup for each reply
+
+A reply's first packets wake the client, which reads the header, raises `SO_RCVLOWAT` to the rest of the frame, and sleeps again. [An experiment](../experiments/early_threshold) raises it when the request is sent.
+It reports the reply's start as earlier by the payload's time on the link, since the window is learned from that time.
+
+| 60% of one link, single runs of 150 gets | plain text | with the patch | TLS | with the patch |
+| --- | --- | --- | --- | --- |
+| the client's context switches for each request | 2.1 | 1.4 | 2.1 | 1.4 |
+| the client's CPU, s/GB | 0.93 | 0.82 | 1.15 | 1.07 |
+| the client's `sendmsg` calls for each second | 2,430 | 2,679 | 2,436 | 2,771 |
+| get p99, ms | 195 | 214 | 198 | 224 |
+
+On 32 cores, before that correction and the allowance, the client took 1.68, 1.34 and 1.21 s/GB instead of 1.80, 1.57 and 1.27, and the quietest round had a p99 of 738 instead of 485 ms.
+A payload that is encrypted or interleaved with others takes longer than its time on the link. The window takes that for a queue and shrinks, which shows as a tenth more requests.
+The p99 is the main number, so the patch is not adopted. An exact time of the first packet would remove the objection.
+
+A node that waits for 256 KiB of an upload had 14% fewer context switches, and sets took 6% less CPU time, but their p50 was 20.9 instead of 17.4 ms in that one run.
+
+### TLS
+
+With OpenSSL 3.0, libcrypto has 24 to 26% of all samples, and three quarters of that are in the loop of AES-GCM itself. The record layer adds no copy. On one core of family 26, with records of 16 KiB:
+
+| AES-128-GCM | GB/s |
+| --- | --- |
+| OpenSSL 3.0, as in Debian 12 | 4.7 |
+| libgcrypt 1.10 | 5.0 |
+| Intel's IPsec library 1.3, with AVX2; with AVX-512 | 4.6; 14.3 |
+| OpenSSL 3.6, as in the wheel | 18.9 |
+
+With OpenSSL 3.6, one host's gets took 2.9 s/GB in all instead of 3.8 and 4.0. Family 25 has no AVX-512, and took 4.5, 3.7 and 4.0 instead of 4.1, 4.3 and 4.0. [An earlier comparison](tls.md#speed) without a gain probably ran on such a machine.
+The IPsec library was rejected: it would be a second cipher of 12 MB to review, for the same processors on which a newer OpenSSL is faster still.
+Prefetching the plain text in steps of 1 to 16 KiB gained nothing with OpenSSL 3.0: 0.24 to 0.25 s/GB from memory, against 0.24.
+
+## Loopback
+
+**Sets did not regress.** Their ratio to memcached depends on the machine. On the 8 cores, 0.3.1 took 1.46 and 1.41 s/GB, this release 1.15 and 1.36, and memcached 0.47 and 0.46, which gives 3.1 and 2.7 times.
+On 32 saturated cores, both backends wait for memory: 2.44, 2.46 and 2.50 against 1.41, 1.31 and 1.31, or 1.9 times.
+
+| bytes to and from memory for each byte of a value, by calculation | get | set |
+| --- | --- | --- |
+| the sender reads the value | 1 | 2: the encoder and the socket's copy |
+| parity is loaded, written and read | | about 1 |
+| the socket's pages are written and read, if they leave the cache | | up to 3 |
+| the receiver writes, without loading | 1 | 1.35 |
+| the benchmark checks the value | 1 | |
+| **in all** | **3** | **4.4 to 7.4** |
+
+With one set for 8 gets, the 32 cores moved 20.6 and 20.4 GB/s in the two quieter rounds, and 20.6 and 20.3 without I/O and worker threads, which saved 7% of the CPU time. So cores are not the limit.
+A window of 8 MiB instead of 256 left sets on the 8 cores within the noise, and one of 2 MiB cost 12% more CPU time, for its smaller parts.
+
+Sending the data chunks by reference would save a fifth of a set's CPU time. But the kernel could then read the caller's buffer after `Cancel` has returned, which [the client promises](../docs/client-runtime.md) not to do. It would apply only to loopback.
+
+**Sets on separate machines** filled the cache at [a third of plain TCP's rate](where-the-time-goes.md#what-stands-in-the-way). Ten processes on an emulated link of 3 Gbit/s and 2.5 ms stored 0.19 GB/s, which is about 0.26 with parity, against memcached's 0.28.
+So the protocol does not explain it. Those nodes touched their memory for the first time, in virtual machines, but that is untested.
