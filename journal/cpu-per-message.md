@@ -1,7 +1,7 @@
 # The CPU time of a message
 
 **Result.** The five CPU and loopback targets stay missed, and this entry has the limit of each. Half of the CPU time of a small call is less than a program without any protocol
-needs for the same messages. On a link, each saving that was found costs latency, except a faster AES-GCM. Only a hashed look-up of a node's groups was adopted.
+needs for the same messages. On a link, each saving that was found costs latency, except a faster AES-GCM. Only a hashed look-up of a node's groups and smaller code were adopted.
 
 ## Method
 
@@ -44,6 +44,9 @@ Reads are half of them, so a smaller read quorum was the next idea.
 **Seven members do not suffice.** Seven of 16 intersect every write quorum, and a flag that the notice of a saved value sets could show that their newest version is on one.
 But a read must also meet the S = N-Q+1 = 7 members that have accepted a new configuration. Seven other members could answer in the old epoch after the new one has saved a write.
 Reads of R members therefore need S = N-R+1 = 10, and a group would then be reset after 7 deaths instead of 10 ([quorum-sizes.md](quorum-sizes.md)). That weakens a promise, so it was not modeled.
+
+**Code size** matters for another reason: resident code counts against `--memory`. A node of 64 MB had 4.17 MB of its own code resident, and its capacity fell below the 70% that a test requires.
+On three sampled files, `-O2` saved 9% of the code and `-Os` 39%. With `-Os` for membership, reloads and maintenance, 3.24 MB are resident. The data path keeps `-O3`.
 
 ### Their latency
 
