@@ -8,7 +8,7 @@ needs for the same messages. On a link, each saving that was found costs latency
 Profiles are `perf record` on 8 reserved cores of a loaded AMD family 26 virtual machine, which has no performance counters. Two equal runs there differ by up to 20%, so three other methods decide:
 
 - **Counts** of system calls, packets and context switches, from tracepoints.
-- **Variants in one cluster.** Each of 200 nodes starts one of the variants, and `/proc/PID/schedstat` gives its CPU time for each wakeup. All variants share the same noise.
+- **Variants in one cluster.** Each of 200 nodes starts one of the variants, and `/proc/PID/schedstat` gives its CPU time for each wakeup. All variants share the same noise, and two equal ones differed by 0.3%.
 - **A 32-core machine** of family 25, with three alternating rounds. Its cores waited 429, 165 and 131 s for the host's in rounds of 2 minutes, so its latencies are poor. Its build had [the early threshold](#one-wakeup-for-each-reply) unless stated.
 
 ## Small calls
@@ -34,9 +34,13 @@ The other 45% are the product's. No function has over 3% of the samples, and the
 | static libstdc++, and immediate binding | 59.9 | 58.5 |
 | no address randomization | 55.1 | 58.5 |
 | the 772 sampled functions linked together, on 346 pages instead of 483 | 55.2 | 55.2 |
+| link-time optimization of the 28 files on a request's path | 63.7 | 63.1 |
+| `-Os` for those files | 69.6 | 63.3 |
+| a loop without `LoopScheduler` and its mutex, and no counter of received bytes | 58.1, 59.8 | 59.1, 61.0 |
+| **a hash table of the node's groups** | 72.0, 57.1 | 73.2, 57.8 |
 
 That guess was wrong. Private huge pages lose the code that 200 processes share in the L3 cache, and equal addresses help, probably the branch predictor. The cost is in cold caches and predictors, and no link option removes it.
-The largest data structure in the profile was the tree of a node's groups, with 1.7% of the samples at 1,024 groups. A hash table now finds the group. That gain is below the noise of every method here.
+The tree of a node's groups was the most expensive data structure, and the hash table beside it saves 1.4% at 1,024 groups. A second event loop for daemons is not worth its 1.8%.
 
 **Requests** at half of the profile's rate, for each second: 15,000 reads, 2,400 each of reservations, commits and notices of a saved value, 1,700 uploads, 1,300 notices of a get's outcome, and 3,100 of maintenance, pings and heartbeats.
 Reads are half of them, so a smaller read quorum was the next idea.
@@ -46,7 +50,7 @@ But a read must also meet the S = N-Q+1 = 7 members that have accepted a new con
 Reads of R members therefore need S = N-R+1 = 10, and a group would then be reset after 7 deaths instead of 10 ([quorum-sizes.md](quorum-sizes.md)). That weakens a promise, so it was not modeled.
 
 **Code size** matters for another reason: resident code counts against `--memory`. A node of 64 MB had 4.17 MB of its own code resident, and its capacity fell below the 70% that a test requires.
-On three sampled files, `-O2` saved 9% of the code and `-Os` 39%. With `-Os` for membership, reloads and maintenance, 3.24 MB are resident. The data path keeps `-O3`.
+On three sampled files, `-O2` saved 9% of the code and `-Os` 39%. With `-Os` for membership, reloads and maintenance, 3.24 MB are resident, and a wakeup takes 63.3 us instead of 62.4. The data path keeps `-O3`.
 
 ### Their latency
 
