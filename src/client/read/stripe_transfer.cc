@@ -145,7 +145,8 @@ void StripeTransfer::TracePhase() {
     phase = ReadPhase::kQuorum;
   } else if (std::ranges::any_of(requests_, is_delivering)) {
     phase = ReadPhase::kPayload;
-  } else if (expected_chunks_ != 0 || !std::ranges::all_of(requests_, &Request::is_late)) {
+  } else if (expected_chunks_ != 0 || !std::ranges::all_of(requests_, &Request::is_late) ||
+             !HasEnoughSources()) {
     phase = ReadPhase::kReply;
   } else if (plan_.GetUnrequestedBlockCount() == 0 || assembler_.GetWritableRowCount() == 0) {
     phase = ReadPhase::kDecode;

@@ -64,6 +64,13 @@ TEST_F(TraceRecorderTest, NamesThePausedHolder) {
   EXPECT_THAT(text, HasSubstr("slowest phase: reply"));
 }
 
+TEST_F(TraceRecorderTest, WaitsForRepliesWhileTooFewHoldersAnswer) {
+  StoreValue(kLargeSize);
+  SimulatedClient& client = AddWarmClient();
+  for (size_t position = 2; position < 10; ++position) GetMember(position).Pause();
+  EXPECT_THAT(FormatCallTrace(TraceGet(client)), HasSubstr("slowest phase: reply"));
+}
+
 TEST_F(TraceRecorderTest, ReportsTheSilentNodesOfAFailedRead) {
   StoreValue(kSmallSize);
   SimulatedClient& client = AddWarmClient();
