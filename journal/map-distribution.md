@@ -27,6 +27,25 @@ The last was built. Only members need an epoch promptly, and the others are at m
 Revisions are valid within a term, so a new term sends each node the whole map once. That is the
 controller's peak: 0.39 cores over 5 s.
 
+## Growth from 200 to 1,000 nodes
+
+Release 0.3.1 sent 3.95 GB for 12,984 moves, and 5.5 GB in another run. **Wrong guess:** that these were whole maps. Nodes already got only the changed groups, but each move changes its group three times,
+every change goes to 1,000 nodes, and each update repeats a table of up to 1,000 members. Each move also sent about 70 whole configurations to the members.
+
+| option | the controller sends, with 1,024 groups |
+| --- | --- |
+| Encode each change as a delta with a checksum, for every node | 0.7 GB for the groups alone (calculated). Any encoding has the factor of nodes times changes. |
+| The same, and collect the changes of other nodes' groups for 10 s | 0.6 GB in all (calculated). A node would need two versions, and would serve old maps. |
+| Nodes fetch the changes from a peer's table | Not built. A table has configurations that are not yet published, and that no later term may find. |
+| **One node of 64 forwards the controller's updates unchanged** | 140 MB in heartbeat replies, most of it the first maps of the 800 new nodes. A forwarded update equals a delayed reply, so it needs no new argument for safety. |
+| **Members get deltas from the epoch that they have reported** | 83 MB, instead of about 650 (calculated). An epoch identifies its configuration, so no checksum is needed. |
+
+Both make 224 MB in the simulator, 18 times less than the lower of the two runs. On processes, growth from 70 to 140 nodes cost 6.6 kB for each move, against the simulator's 6.4 kB for the deltas alone.
+The forwarded bytes have not gone: the 16 distributors send 2.4 GB, which is 1.7 MB/s each. Nodes learn of large changes up to a second later, so updates of at most four entries, such as a node's new state, still come directly.
+
+A client's refresh named no version, so 32,000 clients that met the same failure fetched 4.5 GB, and each repeated that every 20 ms during an outage. Now a refresh after one death has 7 kB, and a repetition about 100 bytes.
+Nodes serve these too, from the revision at which they received each entry. Fingerprints of the epochs would also work across terms, but need 8 kB in each request.
+
 ## The controller's idle cost
 
 It used 0.14 cores at 1,000 nodes. A profile at 300 nodes put a quarter of its time in the tick's search

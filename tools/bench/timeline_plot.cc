@@ -28,11 +28,12 @@ class Plot {
  public:
   Plot(const Json& timeline, Duration duration) : timeline_(timeline), duration_(duration) {}
 
-  // The axis is logarithmic, from 10^min_exponent. Lower values, such as 0, are drawn on its end.
+  // The axis is logarithmic, from 0.1. Lower values are drawn there, at `min_label`.
   void DrawPanel(double top, const char* title, std::span<const Series> all_series,
-                 int min_exponent) {
+                 const char* min_label) {
+    constexpr int kMinExponent = -1;
     constexpr int kMaxExponent = 5;  // A timeout has infinite latency.
-    int max_exponent = min_exponent + 2;
+    int max_exponent = kMinExponent + 2;
     for (const Series& series : all_series) {
       for (const Json& second : timeline_) {
         while (max_exponent < kMaxExponent && second[series.field] > std::pow(10, max_exponent))
@@ -40,15 +41,14 @@ class Plot {
       }
     }
     const auto get_y = [&](double exponent) {
-      const double fraction = (exponent - min_exponent) / (max_exponent - min_exponent);
+      const double fraction = (exponent - kMinExponent) / (max_exponent - kMinExponent);
       return top + kPanelHeight * (1 - std::clamp(fraction, 0.0, 1.0));
     };
-    for (int exponent = min_exponent; exponent <= max_exponent; ++exponent) {
+    for (int exponent = kMinExponent; exponent <= max_exponent; ++exponent) {
       DrawLine(kLeft, get_y(exponent), kLeft + kPlotWidth, get_y(exponent), "#ddd");
-      DrawText(
-          kLeft - 8, get_y(exponent) + 4,
-          fmt::format("{}{:g}", exponent == min_exponent ? "&#8804;" : "", std::pow(10, exponent)),
-          "black", "end");
+      DrawText(kLeft - 8, get_y(exponent) + 4,
+               exponent == kMinExponent ? min_label : fmt::format("{:g}", std::pow(10, exponent)),
+               "black", "end");
     }
     DrawText(kLeft, top - 10, title);
     double legend_x = kLeft + 280;
@@ -108,13 +108,13 @@ std::string DrawTimelinePlot(const Json& timeline, Duration duration,
                  std::to_array<Series>({{"p50_ms", "p50", "#0072b2"},
                                         {"p99_ms", "p99", "#d55e00"},
                                         {"max_ms", "maximum", "#aaaaaa"}}),
-                 -1);
+                 "&#8804;0.1");
   plot.DrawPanel(kCountTop, "Failures in each second",
                  std::to_array<Series>({{"backfill_misses", "backfill misses", "#009e73"},
                                         {"failed_sets", "failed sets", "#0072b2"},
                                         {"errors", "failed gets", "#cc79a7"},
                                         {"misses", "misses in use", "#d55e00"}}),
-                 -1);
+                 "0");
   return plot.FinishDocument();
 }
 
