@@ -126,6 +126,8 @@ void ConfigurationService::HandleConfigure(ConfigureRequest request,
       request.groups.configurations.push_back(*std::move(configuration));
     }
   }
+  // The order of the changes must not depend on their encoding.
+  std::ranges::stable_sort(request.groups.configurations, {}, &GroupConfiguration::group);
   for (GroupConfiguration& configuration : request.groups.configurations) {
     const GroupIndex group = configuration.group;
     if (!table_.HasGroup(group)) continue;
