@@ -41,6 +41,8 @@ every change goes to 1,000 nodes, and each update repeats a table of up to 1,000
 | **Members get deltas from the epoch that they have reported** | 83 MB, instead of about 650 (calculated). An epoch identifies its configuration, so no checksum is needed. |
 
 Both make 224 MB in the simulator, 18 times less than the lower of the two runs. On processes, growth from 70 to 140 nodes cost 6.6 kB for each move, against the simulator's 6.4 kB for the deltas alone.
+With 4,096 groups it is 709 MB, which **misses** the tenth: 330 MB of deltas, over half of which is the headers of about 70 messages for each move, about 200 MB of first maps, and 180 MB of updates. The next step is to batch the
+requests of one tick, and to let distributors serve first maps.
 The forwarded bytes have not gone: the 16 distributors send 2.4 GB, which is 1.7 MB/s each. Nodes learn of large changes up to a second later, so updates of at most four entries, such as a node's new state, still come directly.
 
 A client's refresh named no version, so 32,000 clients that met the same failure fetched 4.5 GB, and each repeated that every 20 ms during an outage. Now a refresh after one death has 7 kB, and a repetition about 100 bytes.

@@ -25,6 +25,8 @@ permanent or it awaits a release, for at most 5 minutes, which is the time to re
 evicted although spares had room. It now evicts only for a task that the coordinator assigned after an offer of no memory. That alone changed nothing, nor did
 a further wait of 60 s: the two evictions were for copies from healthy sources, which may evict after a removal. The rules now apply to every copy.
 
+**Remainder.** When nodes installed the groups of one request in another order, one of the three runs at 90% evicted one object. So some interleaving still evicts at that margin.
+
 **Cost.** In a nearly full cache, the drain waits until the absent nodes return, are declared dead or reach `--dead-timeout`.
 
 **Tests.** `OutageDrainTest` and `RepairMemoryTest.DrainEvictsOnceTheAbsentNodeIsDeclaredDead`.
