@@ -87,6 +87,8 @@ bool CallTable::RemoveCall(uint64_t id) {
 
 void CallTable::RemoveAllCalls() {
   while (!calls_.empty()) RemoveCall(calls_.begin()->first);
+  waiting_calls_.clear();
+  retry_timer_ = {};
 }
 
 CallTable::Call* CallTable::FindUnansweredCall(uint64_t id) {

@@ -20,6 +20,7 @@ class CallTable {
   void SendNotice(const Address& address, const OutgoingMessage& notice);
   // Every call stays in the table until this. Returns false if `id` is not a call.
   bool RemoveCall(uint64_t id);
+  // Also cancels the table's timer, which requires that the environment is still intact.
   void RemoveAllCalls();
 
   PayloadReceiver HandleReply(Connection& connection, uint64_t id, const IncomingMessage& reply);

@@ -1,6 +1,7 @@
 // Timers, threads, signals, fork, reconnection, the connection limit and fault injection.
 #include "net/loop/event_loop.h"
 
+#include <malloc.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
@@ -170,6 +171,32 @@ TEST_F(EventLoopTest, ConnectionLimitClosesTheLeastRecentlyUsedConnectionOfAnoth
   }
   EXPECT_EQ(GetCounter(*loops[0], "net.connection_opened"), 1);
   EXPECT_EQ(GetCounter(*loops[1], "net.connection_opened"), 2);
+}
+
+// If the timer of the waiting calls outlived the table of jobs, cancelling it would probe that
+// table's freed memory without end. Only optimized builds keep the pointer to that memory.
+TEST_F(EventLoopTest, LoopCanBeDestroyedAfterCallsWaitedForAConnection) {
+  StartClient({.connection_limit = CreateConnectionLimit(1)});
+  std::vector<std::unique_ptr<EventLoop>> servers(40);
+  std::vector<EventLoop*> loops = {client.get()};
+  std::vector<std::unique_ptr<TestCall>> calls;
+  std::vector<Handle> jobs;
+  for (std::unique_ptr<EventLoop>& loop : servers) {
+    loop = CreateLoop();
+    loops.push_back(loop.get());
+    calls.push_back(StartCall(*client, ListenOnFreePort(*loop), {}));
+    jobs.push_back(client->StartTasks(/*task_count=*/1, /*call_bytes=*/1, [](size_t) {}, [] {}));
+  }
+  ASSERT_GT(GetCounter(*client, "net.connection_wait"), 0);
+  for (const std::unique_ptr<TestCall>& call : calls) {
+    PollUntil(loops, [&] { return call->status.has_value(); });
+    EXPECT_THAT(*call->status, IsOk());
+  }
+  calls.clear();
+  jobs.clear();
+  mallopt(M_PERTURB, 0x55);  // Freed memory then has no empty slot.
+  client.reset();
+  mallopt(M_PERTURB, 0);
 }
 
 class SharedLimitTest : public LoopbackTest, public testing::WithParamInterface<bool> {};
