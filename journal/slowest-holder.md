@@ -55,6 +55,8 @@ So all options ran at the same time, on different hosts, and rotated 12 times, a
 **The last row favors the old rule, and does not settle the question.** It is decided by the few runs in which a host lost over 45% of its time: with "least busy", one of 65% had a p90 of 5.9 s, and with the old rule one of 61% had 2.2 s.
 Decoding may make such a host worse. On the first cluster at 215 MB/s for each host, the p99 was 849 and 655 ms with the old rule, and 972 and 922 with "least busy", whose p50 was 54 and 48 instead of 56 and 61.
 
+[The full-size run](where-the-time-goes.md#after-the-spread-over-parity-holders-and-at-1000-nodes) then compared both rules at the same time, with about 11,000 gets each: p50 87 to 64 ms, and p99 1,001 to 796. It counts no host that was as starved.
+
 ## Decision
 
 "Least busy" gains as much as "repeat" on real machines, with no timer and no repeated request. A holder also gets no further request if its latest one exceeded the median by more than the link's time for all unrequested blocks. By itself,

@@ -109,3 +109,38 @@ The user's full load is now carried, but with a p99 of 14 to 21 times the limit,
 ## After the spread over parity holders, and at 1,000 nodes
 
 Does [the spread](slowest-holder.md) lower the p99 too, on hosts that are short of CPU time? Does a cluster grow from 200 to 1,000 nodes under load without a miss, and do 1,000 nodes hold the tail when they do not share 32 cores?
+
+The method is the same, with TLS unless stated, and 4,096 groups. Nodes have 2 GB and hold 210 GB in all, so that four more fit on each machine. These machines were new and faster: plain TCP delivered 581 MB/s to the median host, and 312 to the slowest.
+**So compare ratios to the limit, not milliseconds, with the tables above.** For the spread, half of the hosts had it off at a time, and the halves then swapped.
+
+**Only 61 of the 299 hosts are counted.** All gave load, but the script's timeout ended the others before they had compressed their files, and the cluster was released before that was noticed. These 61 finished first, so they are probably
+the faster ones, and the tail of all hosts is probably longer. Each column is one run, or two for the spread. Most have fewer than 10,000 gets.
+
+| | 21 GB/s, plain text | 21 GB/s | 21 GB/s, faults | 42 GB/s, faults, no spread | 42 GB/s, faults | 21 GB/s, 800 nodes join | 1,000 nodes, faults |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| gets; misses, errors and wrong answers | 5,154; 0 | 5,369; 0 | 5,197; 0 | 10,974; 0 | 10,840; 0 | 38,444; 0 | 4,783; 0 |
+| p50; its limit, ms | 35; 16 | 40; 16 | 44; 16 | 87; 16 | 64; 16 | 46; 16 | 81; 16 |
+| p90; its limit, ms | 149; 75 | 175; 76 | 186; 75 | 332; 81 | 281; 78 | 190; 73 | 297; 73 |
+| **p99; its limit, ms** | **303; 132** | **403; 139** | **379; 133** | **1,001; 171** | **796; 164** | **432; 133** | **715; 136** |
+| p99.9; maximum, s | 0.5; 0.5 | 1.3; 2.1 | 0.6; 0.8 | 1.7; 2.7 | 1.5; 2.9 | 0.8; 1.7 | 1.7; 2.5 |
+| p99 of the worst second, s | 0.4 | 1.5 | 0.5 | 1.6 | 2.1 | 1.1 | 1.7 |
+| p99 of the median host; of the 90% host; of the last, s | 0.3; 0.4; 0.5 | 0.4; 0.6; 2.1 | 0.4; 0.6; 0.8 | 0.8; 1.3; 1.8 | 0.7; 1.0; 2.6 | 0.4; 0.6; 0.8 | 0.6; 1.0; 2.5 |
+| a typical get: record, link, reply, payload, ms | 4, 0, 3, 27 | 4, 0, 4, 32 | 4, 0, 4, 34 | 4, 1, 22, 59 | 5, 0, 11, 45 | 5, 0, 5, 35 | 5, 0, 14, 59 |
+| the slowest 1%: the same | 5, 71, 31, 247 | 18, 161, 78, 413 | 6, 126, 57, 293 | 6, 644, 199, 414 | 12, 455, 173, 448 | 11, 133, 73, 363 | 9, 254, 187, 564 |
+| cores of the first 90% of hosts: computing, system calls, kernel and tunnel, stolen, idle, % | 2, 2, 16, 2, 77 | 5, 4, 18, 4, 70 | 4, 3, 17, 3, 73 | 8, 5, 30, 7, 50 | the same run | 4, 2, 16, 4, 74 | 6, 4, 20, 5, 65 |
+| cores of the last 10% of hosts | 2, 2, 16, 3, 76 | 5, 4, 18, 6, 67 | 4, 3, 18, 4, 71 | 9, 6, 32, 9, 44 | the same run | 4, 3, 17, 8, 68 | 7, 5, 22, 11, 56 |
+| cores of the nodes' machines | 3, 3, 27, 7, 61 | 6, 4, 26, 7, 57 | 8, 5, 29, 7, 51 | 10, 6, 37, 7, 40 | the same run | 8, 5, 30, 7, 50 | 19, 10, 40, 8, 24 |
+
+**The spread lowers the p99 too:** by 20% at the user's load with faults, where the p50 falls by 26%, and by 7% at half of it (431 to 399 ms; p50 48 to 41). The worst second and the last host did not gain.
+In plain text the p50 is now 2.2 times its limit instead of 3.4, and the p99 2.3 times, as before. At the user's load with faults and TLS, the p99 is 4.9 times its limit.
+
+**Growth did not finish.** No counted get missed and nothing was evicted, but 200 s after 800 nodes had registered, none had all of its slots. So the last column is a cluster that is rebalancing, on machines with five nodes each and
+24% idle time. It does not say what a settled cluster of 1,000 machines does. A `bench` command also took 25 s longer to start or end there, probably for its report of 1,000 nodes, which 598 commands asked for at once.
+
+### What stands in the way
+
+- **Senders are short of CPU time.** The last hosts now have as much idle time as the first, so the tail is no longer theirs. The nodes' machines spend 26 to 40% in the kernel and the tunnel, and a tenth of them lose over 15% to others, the last one 35 to 61%.
+  A typical get spends 45 ms in `payload` for 14 ms of link time. Parity gives a get only three spare holders.
+- **The largest gets wait behind smaller ones** (`link`: 455 ms), as the schedule intends. That time grows with the share of the link that slow senders leave unused.
+- **TLS** raises the p50 by 14% and the p99 by 25 to 33%.
+- **Sets** have no trace. Their p50 is 105 ms in plain text, three times that of gets.
