@@ -66,3 +66,16 @@ that lowered the simulated p99 beside slow nodes by 1 to 5%.
 prefix that is on its way, which adds up to 0.9% to the link's bytes.
 
 So it applies only on links of 0.1 to 2 GB/s. These bounds are reasoned, not measured. It does not apply to the gateways, which limit their parity memory, or beside hot replicas, where it raised a simulated broadcast's p50 from 34.9 to 37.2 ms.
+
+## On a local link
+
+With healthy nodes on emulated 10 Gbit/s links at 80% load, the spread cost more than it gained. These are two seeds of 3,336 gets in plain text, in ms:
+
+| | p50 | p99 | p99 up to 4 MiB | replaced requests |
+| --- | --- | --- | --- | --- |
+| k data holders | 12.3, 12.5 | 465, 479 | 15.3, 12.7 | 111, 82 |
+| least busy | 14.3, 14.8 | 453, 537 | 21.2, 21.7 | 615, 595 |
+
+So within a round trip of 0.3 ms, a get now spreads only while one holder takes three times as long as the median one, and as a whole window. In the simulator at 70% with slow nodes, three seeds have a p50 of 23, 16 and 18 ms
+instead of 18, 13 and 14, and the first has 32 without any spread. On 8 cores of a busy machine, the rule decoded about 1,600 rows in 4 s, against 2,400 to 3,400 in 5 s, and 100 to 700 without the spread.
+Its latency on an idle machine was not measured; `--tuning=spread_over_parity=0` gives the comparison. Counting each parity holder as one request busier halved the decoding too, but it decodes for healthy nodes by design.

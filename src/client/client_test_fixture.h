@@ -20,10 +20,10 @@ class ClientTest : public testing::Test {
   static constexpr uint64_t kUnlimitedLinkWindowBytes = 64 * kMiB;
 
   // Both sizes get k = 10. The controller stops after formation, so that the members stay fixed.
-  ClientTest()
+  explicit ClientTest(Duration one_way_delay = 500us)
       : cluster_({.node_count = 16,
                   .parameters = {.group_count = 1, .parity_chunk_count = 3, .scale_divisor = 1024},
-                  .network = {.min_delay = 500us, .max_delay = 510us}}) {
+                  .network = {.min_delay = one_way_delay, .max_delay = one_way_delay + 10us}}) {
     EXPECT_TRUE(cluster_.RunOperation<WriteOperation>(client_, Write{"first"}).IsOk());
     network_.RunFor(1s);
     cluster_.GetControllers().front().Crash();

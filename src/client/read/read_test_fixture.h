@@ -9,6 +9,8 @@ namespace stripecache {
 
 class LinkReadTest : public ClientTest {
  protected:
+  using ClientTest::ClientTest;
+
   static constexpr uint64_t kBytesPerSecondPerMbit = 125'000;
 
   struct Get {

@@ -11,12 +11,35 @@ namespace {
 // See journal/slowest-holder.md.
 constexpr uint64_t kMinSpreadBytesPerSecond = 100'000'000;
 constexpr uint64_t kMaxSpreadBytesPerSecond = 2'000'000'000;
+// On a path this short, decoding costs more than an ordinary wait for a holder. A get spreads there
+// only while a holder takes kMinLocalSlowdown times as long as the others, and as a whole window.
+constexpr Duration kMaxLocalRoundTrip = 300us;
+constexpr int kMinLocalSlowdown = 3;
+
+using Durations = absl::InlinedVector<Duration, kMaxChunkCount>;
+
+Durations ListKnownDurations(std::span<const Duration> all_durations) {
+  Durations durations;
+  std::ranges::remove_copy(all_durations, std::back_inserter(durations), Duration(0));
+  return durations;
+}
 
 }  // namespace
 
 // Replicas have their own spread, and a limit on parity memory needs the rows in order.
 bool StripeTransfer::SpreadsOverParity() const {
-  const uint64_t bytes_per_second = scheduler_.GetWindow().GetTransferSize(1s);
+  const LinkWindow& window = scheduler_.GetWindow();
+  if (window.GetRoundTripTime() <= kMaxLocalRoundTrip) {
+    const Durations durations = ListKnownDurations(request_durations_);
+    if (durations.empty()) return false;
+    const Duration oldest_age =
+        requests_.empty() ? 0s : environment_.GetTime() - requests_.front().request_time;
+    const Duration typical_duration =
+        std::max(FindMedian(durations), window.GetTransferTime(window.GetSize()));
+    if (std::max(std::ranges::max(durations), oldest_age) <= kMinLocalSlowdown * typical_duration)
+      return false;
+  }
+  const uint64_t bytes_per_second = window.GetTransferSize(1s);
   return context_.state.tuning.spread_over_parity && plan_.IsWholeStripe() &&
          bytes_per_second >= kMinSpreadBytesPerSecond &&
          bytes_per_second <= kMaxSpreadBytesPerSecond && !sources_.HasReplicas() &&
@@ -25,8 +48,7 @@ bool StripeTransfer::SpreadsOverParity() const {
 
 // Their holders would answer after the others have supplied all remaining blocks.
 ChunkMask StripeTransfer::FindLaggingChunks() const {
-  absl::InlinedVector<Duration, kMaxChunkCount> durations;
-  std::ranges::remove_copy(request_durations_, std::back_inserter(durations), Duration(0));
+  const Durations durations = ListKnownDurations(request_durations_);
   if (durations.empty()) return 0;
   const Duration max_duration =
       FindMedian(durations) + scheduler_.GetWindow().GetTransferTime(GetUnrequestedBytes());

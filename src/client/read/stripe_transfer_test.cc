@@ -6,6 +6,8 @@ namespace {
 
 class HolderChoiceTest : public LinkReadTest {
  protected:
+  using LinkReadTest::LinkReadTest;
+
   // Returns a client that has measured its link.
   SimulatedClient& AddMeasuredClient(uint64_t bytes_per_second) {
     DisableRandomPieces();
@@ -42,6 +44,23 @@ TEST_F(HolderChoiceTest, GetsOnSlowAndVeryFastLinksDecodeNothing) {
     ASSERT_EQ(ReadValue(client, value_), "hit");
     EXPECT_EQ(network_.GetCounter("get.decoded_row"), initial_count) << megabits_per_second;
   }
+}
+
+class LocalHolderChoiceTest : public HolderChoiceTest {
+ protected:
+  LocalHolderChoiceTest() : HolderChoiceTest(/*one_way_delay=*/50us) {}
+};
+
+TEST_F(LocalHolderChoiceTest, GetSpreadsOnlyBesideASlowHolder) {
+  constexpr uint64_t kLinkRate = 10'000 * kBytesPerSecondPerMbit;
+  SimulatedClient& client = AddMeasuredClient(kLinkRate);
+  const uint64_t initial_count = network_.GetCounter("get.decoded_row");
+  ASSERT_EQ(ReadValue(client, value_), "hit");
+  EXPECT_EQ(network_.GetCounter("get.decoded_row"), initial_count);
+
+  GetMember(2).SetLink({kLinkRate / 25});
+  ASSERT_EQ(ReadValue(client, value_), "hit");
+  EXPECT_LT(GetMember(2).GetOutgoingLink().GetByteCount(), value_.size() / 10 * 3 / 4);
 }
 
 }  // namespace
