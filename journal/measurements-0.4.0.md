@@ -54,7 +54,7 @@ These are medians of three runs at `10e0676` on another idle VM, with 16 process
 | their 30 slowest gets: mean time in `link`; `reply`; `payload` | 902; 23; 55 | 4,644; 62; 52 |
 
 With TLS, four hosts cannot use more than the offered load, so the largest gets wait for the link in a growing queue. The payload takes no longer, but the wait for a reply's start does. The probable cause is the window, which
-is limited to 1 MiB beyond the round trip of an empty reply, and so does not cover the time to encrypt and decrypt a request. That is untested. Part of it is also the shared machine, since one host alone loses less.
+is limited to 1 MiB beyond the round trip of an empty reply, and so does not cover the time to encrypt and decrypt a request. [A later sweep](processing-allowance.md) confirmed that. Part of it is also the shared machine, since one host alone loses less.
 
 ## `scaled` with paused nodes and one kill
 
