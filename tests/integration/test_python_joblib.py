@@ -75,3 +75,25 @@ def test_pickle_is_opt_in(shared_cluster, location):
         assert function() != function()
     function = create_memory(shared_cluster, location, allow_pickle=True).cache(make_range)
     assert function() == function()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="joblib checks no code before call")
+@pytest.mark.parametrize("backend", ["stripecache", "local"])
+def test_call_of_a_redefined_function_keeps_the_earlier_result(
+    shared_cluster, location, tmp_path, backend
+):
+    memory = joblib.Memory(tmp_path, verbose=0)
+    if backend == "stripecache":
+        memory = create_memory(shared_cluster, location)
+
+    def scale(number):
+        return number * 3
+
+    earlier_function = memory.cache(scale)
+    earlier_function(13)
+
+    def scale(number):
+        return number * 4
+
+    memory.cache(scale).call(13)
+    assert earlier_function(13) == 39
