@@ -1,6 +1,6 @@
 # Destroying a client hangs after a call waited for a connection (fixed)
 
-**Found by** the independent check of zones and scale: two client processes with `ulimit -n 48` on 96 nodes did not exit.
+**Found by** the [independent check of zones and scale](../independent-check-0.4.0-zones-and-scale.md): two client processes with `ulimit -n 48` on 96 nodes did not exit.
 The debugger showed one of them in `EpollEventLoop::CancelHandle`, called by the loop's destructor.
 
 `CallTable` keeps the handle of the timer that retries waiting calls, also after that timer has fired. The loop's table of jobs is destroyed before the `CallTable`, whose handle then

@@ -82,24 +82,30 @@ FORK_DURING_IMPORT = """
 import os, signal, sys, threading
 sys.path.insert(0, sys.argv[1])
 import numpy
-from stripecache._codecs.objects import decode_object, encode_object
+from stripecache._codecs.formats import DESCRIBED_CONTENT_TYPE
+from stripecache._codecs.objects import encode_object, plan_column_read
 
+data = memoryview(bytearray(sys.stdin.buffer.read()))
+convert_value = {
+    "numpy_codec.py": lambda: encode_object(numpy.ones(1), False),
+    "pyarrow_codec.py": lambda: list(plan_column_read(DESCRIBED_CONTENT_TYPE, data, ["a"])),
+}[sys.argv[2]]
 is_importing, is_forking = threading.Event(), threading.Event()
 os.register_at_fork(before=is_forking.set)
 
 def pause_import(event, arguments):
-    if event == "exec" and arguments[0].co_filename.endswith("numpy_codec.py"):
+    if event == "exec" and arguments[0].co_filename.endswith(sys.argv[2]):
         is_importing.set()
         is_forking.wait()
 
 sys.addaudithook(pause_import)
 sys.setswitchinterval(1000)  # The thread resumes only if the fork waits for it.
-threading.Thread(target=encode_object, args=[numpy.ones(1), False]).start()
-is_importing.wait()
+threading.Thread(target=convert_value).start()
+assert is_importing.wait(120)
 if (pid := os.fork()) == 0:
     signal.alarm(60)
-    encode_object(numpy.ones(1), False)
-    thread = threading.Thread(target=encode_object, args=[numpy.ones(1), False])
+    convert_value()
+    thread = threading.Thread(target=convert_value)
     thread.start()
     thread.join()
     os._exit(0)
@@ -107,9 +113,19 @@ sys.exit(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]))
 """
 
 
+def fork_during_import(file_name, data=b""):
+    command = [sys.executable, "-c", FORK_DURING_IMPORT, stripecache.__path__[0] + "/..", file_name]
+    subprocess.run(command, input=data, check=True)
+
+
 def test_child_forked_during_the_import_of_a_codec_can_use_it():
-    package_directory = stripecache.__path__[0] + "/.."
-    subprocess.run([sys.executable, "-c", FORK_DURING_IMPORT, package_directory], check=True)
+    fork_during_import("numpy_codec.py")
+
+
+def test_child_forked_during_the_import_for_a_column_read_can_read_columns():
+    pytest.importorskip("pyarrow")
+    frame = pd.DataFrame([[1, 2]], columns=pd.Index(["a", "b"], dtype="string[pyarrow]"))
+    fork_during_import("pyarrow_codec.py", b"".join(encode_object(frame, False)[1]))
 
 
 def test_polars_export_with_an_invalid_category_index_is_refused(monkeypatch):

@@ -115,10 +115,17 @@ def plan_column_read(content_type: str, data: memoryview, columns: Columns) -> I
     """
     content_type = remove_conditions(content_type)
     with convert_decoder_errors(content_type):
-        if is_table(content_type, data):
-            yield from load_codec(content_type).plan_column_read(data, columns)
-        else:
+        if not is_table(content_type, data):
             yield [(0, len(data))]
+            return
+        plan = load_codec(content_type).plan_column_read(data, columns)
+        while True:
+            # A step may import modules. The next one may run on another thread.
+            with get_conversion_lock():
+                ranges = next(plan, None)
+            if ranges is None:
+                return
+            yield ranges
 
 
 def decode_columns(
