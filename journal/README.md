@@ -120,6 +120,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Independent check of repair, creation and listing before 0.4.0](independent-check-0.4.0-repair-and-listing.md)
 - [Independent check of TLS and the S3 gateway](independent-check-0.4.0-tls-and-s3.md)
 - [Independent check of the host cache before 0.4.0](independent-check-0.4.0-host-cache.md)
+- [Independent check of zones and scale](independent-check-0.4.0-zones-and-scale.md)
 - [Independent check of snapshots, pod replacement and diagnosis before 0.4.0](independent-check-0.4.0-snapshots-pods-diagnosis.md)
 
 ## Measurements
