@@ -1,6 +1,6 @@
 # Independent check of zones and scale
 
-A model that wrote none of the code checked zones, map distribution, listings, parked connections and the TLS record layer, between `866adb6a` and `2d1530ec`.
+A model that wrote none of the code checked zones, map distribution, listings, parked connections and the TLS record layer, between `866adb6a` and `ce57d59d`.
 It found no lost, stale or wrong value, and two hangs of client processes. Both are fixed, and release 0.3.1 has the code of both:
 
 - [Destroying a client after a call waited for a connection](bugs/client-destruction-hangs.md).
@@ -10,7 +10,7 @@ It found no lost, stale or wrong value, and two hangs of client processes. Both 
 
 The recorder of the [host cache's check](independent-check-0.4.0-host-cache.md) logs every call of real client processes. Each word of a value identifies its set. Values have 0.3 to 64 MB.
 The daemons run in three network namespaces, and the clients in a fourth, behind a `tbf` link of 4 Gbit/s, so gets decode from parity holders. Clients fork, run with and without the host cache, and
-four of them have `ulimit -n 48`. Every run also plants violations in its record, which the checker must report. The machine's load was 40 to 250, so times mean little.
+three or four of them have `ulimit -n 48`. Every run also plants violations in its record, which the checker must report. The machine's load was 40 to 250, so times mean little.
 
 | promise | check of the record |
 | --- | --- |
@@ -25,7 +25,7 @@ four of them have `ulimit -n 48`. Every run also plants violations in its record
 
 ## Results
 
-Each row is one run with no violation. A killed node loses its memory, and the controller fails with the first zone. An outage lasts 4 to 28 s.
+Each row is one run with no violation. Except in the last row, a killed node loses its memory. The only controller is in one of the zones, and fails with it. An outage lasts 4 to 28 s.
 
 | cluster | faults | gets | sets saved | listings |
 | --- | --- | --- | --- | --- |
