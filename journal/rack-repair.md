@@ -29,11 +29,11 @@ The simulator's figures are for 40 nodes and 128 groups at the repair rate of 96
 | --- | --- | --- | --- |
 | before | 74 | 2,264 | 200 |
 | a round waits for half of its receivers' queues | 74 | 2,063 | 200 |
-| replacements create work at most 8 times as fast as the nodes repair | 12 | 2,424 | 215 |
-| **both** | 12 | 2,202 | 215 |
+| **replacements create work at most 8 times as fast as the nodes repair** | 12 | 2,424 | 215 |
+| both | 12 | 2,202 | 215 |
 
 Pacing costs 7% of the time to full redundancy there, because a node with six new slots may wait long for its first. A group that lacks m members, or already has a chunk source, is never delayed.
-The queued time matters where a group's own tasks take under 10 s, as with 4,096 groups, and hardly in this simulation.
+Only the pacing was kept. The [wait for queues](../experiments/queued_repair_time/rounds.patch) saved 9% of the surveys here. It may save more where a group's own tasks take under 10 s, but that is unmeasured, and with it one test met the outlier below.
 
 | option | verdict |
 | --- | --- |
@@ -41,4 +41,25 @@ The queued time matters where a group's own tasks take under 10 s, as with 4,096
 | Smaller or slower pages of state | They are 4% of the messages. |
 | Batch the rounds of busy groups, as those of idle ones | Not built. A survey takes 0.5 ms on each member, so a batch would stall them. |
 
-With both changes, the median in the same run on real processes stayed between 1.3 and 2.1 ms during the replacements. That machine was too loaded for a p99.
+With both changes, the median in the same run on real processes stayed between 1.3 and 3.0 ms during the replacements. That machine was too loaded for a p99, so **the target is unconfirmed on processes**.
+
+## An outlier in the eviction of objects in use
+
+`RepairAllowanceTest.StopsOnceOnlyNewObjectsAndThoseInUseRemain` has 80% of the objects in use and a sixth of the nodes paused, and allows 13 misses. Its start was shifted ten times:
+
+| | misses |
+| --- | --- |
+| neither change | 1 to 7, and once 35 |
+| the wait for queues | 2 to 8, and once 35 |
+| the pacing | 2 to 8 |
+| both | 0 to 12, and once 24 |
+
+So about one timing in 13 evicts 3 to 5% of the objects in use, with or without these changes, and the test passes only for its own timing. **This is open.** The suspect is `ColdMemoryMonitor`, which lets repair
+continue once most of a node's last 16 victims were in use, even if repair itself evicted them.
+
+## Combined faults
+
+With 40 nodes on 8 loaded cores, all five faults gave no wrong answer, no miss in 22,086 gets and no failed set. The p99 was 3.0 times that without faults, and the worst second 3.7 times, but
+the median doubled too, so that measures the shared cores. An earlier preload read each object once, which is not "in use" to the eviction policy, and one of them missed before any fault.
+
+With 200 nodes on 32 idle cores, the preload took 2.5 minutes. The only run was ended by a timeout of its script after 85 of 120 s, with no failure in 252,345 calls and before its report.

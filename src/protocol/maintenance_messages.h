@@ -46,13 +46,12 @@ struct ProbeReply {
   // A holder has recently failed a read of this node. Its tasks that copy from a chunk source may
   // then name all holders of the stripe, so that it can decode instead.
   bool has_failed_reads = false;
-  uint64_t evictable_bytes = 0;    // What the node expects to evict, if asked, for decoded chunks.
-  Duration queued_repair_time{0};  // For the tasks of all its groups. A long time is rounded down.
+  uint64_t evictable_bytes = 0;  // What the node expects to evict, if asked, for decoded chunks.
 
   STRIPECACHE_FIELDS(is_voter, clock, oldest_upload, has_garbage, record_digest, modification_count,
                      source_group_count, kAppended, misplaced_keys, kAppended, free_bytes,
                      retained_sources, requests_partial_release, kAppended, has_failed_reads,
-                     kAppended, evictable_bytes, kAppended, queued_repair_time)
+                     kAppended, evictable_bytes)
 };
 
 // Starts a maintenance round. The addressed incarnation answers in any epoch.

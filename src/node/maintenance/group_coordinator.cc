@@ -394,26 +394,16 @@ void GroupCoordinator::TombstoneIfConfirmed(const std::string& key, const Record
 Duration GroupCoordinator::EstimateWorkTime(const SurveyResult& result) const {
   Duration work_time = result.move_cost * state_->source_group_count;
   uint64_t assigned_bytes = 0;
-  std::optional<Duration> min_queued_time;
-  for (size_t index = 0; index < result.nodes.size(); ++index) {
-    const std::vector<RestoreTask>& tasks = result.nodes[index].work.tasks;
+  for (const SurveyedNode& node : result.nodes) {
     Duration node_time{0};
-    for (const RestoreTask& task : tasks) {
+    for (const RestoreTask& task : node.work.tasks) {
       assigned_bytes += task.stripe.GetChunkSize();
       node_time += GetRepairCost(context_.options, task);
     }
     work_time = std::max(work_time, node_time);
-    if (const auto& reply = state_->peers[index].reply; reply && !tasks.empty()) {
-      min_queued_time =
-          std::min(min_queued_time.value_or(Duration::max()), reply->queued_repair_time);
-    }
   }
-  // No receiver runs out of work before the next round. A stripe without redundancy precedes the
-  // queued tasks, and gets its next one early.
-  if (min_queued_time && result.summary.min_redundancy > 0)
-    work_time = std::max(work_time, *min_queued_time / 2);
 
-  // Release 0.3.1 reports no queued time, but the progress since the last survey reveals it.
+  // Only the progress since the last survey reveals the tasks that members have for other groups.
   const auto get_backlog = [](const RedundancySummary& summary) {
     return summary.repair_backlog_bytes + summary.move_backlog_bytes;
   };

@@ -37,7 +37,6 @@ MaintenanceService::MaintenanceService(NodeContext& context, const UploadTracker
         // The coordinator then assigns this node's chunks to spares, whose links may work.
         if (repair_queue_.LacksHolders()) reply.free_bytes = reply.evictable_bytes = 0;
         reply.retained_sources = substitutes.ListRetainedSources(request.header.group);
-        reply.queued_repair_time = repair_queue_.EstimateQueuedTime();
         reply.has_failed_reads = repair_queue_.HasFailedReads();
         const auto coordinator = coordinators_.find(request.header.group);
         if (reply.is_voter && coordinator != coordinators_.end()) {

@@ -68,15 +68,6 @@ RepairQueue::RepairQueue(NodeContext& context, RestoreAllocator& allocator,
       });
 }
 
-Duration RepairQueue::EstimateQueuedTime() const {
-  // A coordinator waits for half of the result, and no longer than idle_round_interval.
-  const Duration max_time = 2 * context_.options.maintenance.idle_round_interval;
-  Duration time{0};
-  for (auto entry = queue_.begin(); entry != queue_.end() && time < max_time; ++entry)
-    time += GetRepairCost(context_.options, entry->second.task);
-  return time;
-}
-
 bool RepairQueue::IsStalled() const {
   return context_.environment.GetTime() - rejections_.last_time < GetStallTimeout() &&
          rejections_.last_time - rejections_.first_time >= GetStallTimeout();

@@ -33,8 +33,6 @@ class RepairQueue {
 
   // See MemoryReport::is_stalled.
   bool IsStalled() const;
-  // See ProbeReply::queued_repair_time.
-  Duration EstimateQueuedTime() const;
   // See ProbeReply::has_failed_reads.
   bool HasFailedReads() const { return context_.environment.GetTime() < failed_reads_end_time_; }
   // Whether this node has lately reached too few holders for its tasks, in several rounds.
