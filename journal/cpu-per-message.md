@@ -141,8 +141,20 @@ On 32 saturated cores, both backends wait for memory: 2.44, 2.46 and 2.50 agains
 | the benchmark checks the value | 1 | |
 | **in all** | **3** | **4.4 to 7.4** |
 
-With one set for 8 gets, the 32 cores moved 20.6 and 20.4 GB/s in the two quieter rounds, and 20.6 and 20.3 without I/O and worker threads, which saved 7% of the CPU time. So cores are not the limit.
+With one set for 8 gets, the 32 cores moved 20.6 and 20.4 GB/s in the two quieter rounds, and 20.6 and 20.3 without I/O and worker threads, which saved 7% of the CPU time. So those threads are not the limit.
 A window of 8 MiB instead of 256 left sets on the 8 cores within the noise, and one of 2 MiB cost 12% more CPU time, for its smaller parts.
+
+A last comparison ran `1ac97965` on another 32-core machine, whose cores waited 323, 459 and 487 s for the host's in rounds of one minute. It is too disturbed for the manual, and its latencies are omitted.
+
+| three rounds | this release | 0.3.1 | memcached |
+| --- | --- | --- | --- |
+| gets of one process, GB/s | 17.7, 20.1, 13.8 | | 10.5, 14.1, 11.8 |
+| one set for 8 gets, GB/s | 3.9, 19.1, 16.2 | | 13.4, 14.2, 14.1 |
+| sets, CPU s/GB | 2.69, 2.61, 2.54 | 2.52, 2.84, 2.66 | 1.33, 1.16, 1.15 |
+| `scaled` under faults, CPU us for each call | 3,455, 4,102, 3,939 | 3,749, 3,484, 3,455 | |
+
+In the same rounds, 32 processes that only copy with non-temporal stores and read the copy, as a get does, reached 37.7, 38.2 and 37.5 GB/s. Twice memcached's 15 to 18 GB/s on a quiet machine is 80 to 95% of that, before any TCP or parity.
+The `scaled` row needs a quiet machine to rule out a regression.
 
 Sending the data chunks by reference would save a fifth of a set's CPU time. But the kernel could then read the caller's buffer after `Cancel` has returned, which [the client promises](../docs/client-runtime.md) not to do. It would apply only to loopback.
 
