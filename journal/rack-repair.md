@@ -54,8 +54,11 @@ With both changes, the median in the same run on real processes stayed between 1
 | the pacing | 2 to 8 |
 | both | 0 to 12, and once 24 |
 
-So about one timing in 13 evicts 3 to 5% of the objects in use, with or without these changes, and the test passes only for its own timing. **This is open.** The suspect is `ColdMemoryMonitor`, which lets repair
-continue once most of a node's last 16 victims were in use, even if repair itself evicted them.
+So about one timing in 13 evicts 3 to 5% of the objects in use, with or without these changes, and the test passes only for its own timing. `ColdMemoryMonitor` let repair
+continue once most of a node's last 16 victims were in use, even if repair itself had evicted them. Removing that exception confirmed it: of 36 other shifts, the four worst fell from 41, 26, 14 and 11 misses to 12, 11, 9 and 9, and no other changed.
+
+The exception is needed in a cache that is read evenly, and a node does not know why another node evicted an object. So it now applies only if the victims were already in use when repair first took memory on that node within 10 minutes.
+A cache whose cold memory runs out during a repair therefore leaves the remaining stripes degraded for up to that long, unless objects become cold.
 
 ## Combined faults
 

@@ -168,6 +168,16 @@ TEST_F(RepairAllowanceTest, StopsOnceOnlyNewObjectsAndThoseInUseRemain) {
   EXPECT_LE(CountMisses(indexes), indexes.size() / 50);
 }
 
+// With this delay, most of a node's latest victims are in use at some time.
+TEST_F(RepairAllowanceTest, DoesNotTakeItsOwnVictimsForThoseOfWrites) {
+  const std::vector<size_t> indexes = UseObjects(80);
+  GetNetwork().RunFor(548ms);
+  PauseRacks(0, 2);
+  WriteFor(3min);
+  ResumeNodes();
+  EXPECT_LE(CountMisses(indexes), indexes.size() / 50);
+}
+
 TEST_F(RepairAllowanceTest, ContinuesIfWritesEvictObjectsInUseToo) {
   UseObjects(100);
   PauseRacks(0, 1);

@@ -20,9 +20,14 @@ void ColdMemoryMonitor::RecordVictim(GroupIndex group, std::string_view key, con
   victims_.push_back({accesses_.ComputeRetentionValue(value), accesses_.IsInUse(value.header)});
 }
 
-bool ColdMemoryMonitor::IsColdMemoryExhausted() {
+bool ColdMemoryMonitor::AreVictimsInUse() const {
   const size_t in_use_count = std::ranges::count(victims_, true, &Victim::is_in_use);
-  if (in_use_count > victims_.size() / 2) return false;
+  return in_use_count > victims_.size() / 2;
+}
+
+bool ColdMemoryMonitor::IsColdMemoryExhausted(bool has_repair_taken_memory) {
+  if (AreVictimsInUse() && (!has_repair_taken_memory || were_victims_in_use_before_repair_))
+    return false;
   const TimePoint now = context_.environment.GetTime();
   if (now >= next_sample_time_) {
     next_sample_time_ = now + kSampleInterval;

@@ -20,9 +20,12 @@ class ColdMemoryMonitor {
 
   // Call before any node's eviction removes `value`.
   void RecordVictim(GroupIndex group, std::string_view key, const Entry& value);
+  // Call before repair takes memory, unless it has recently.
+  void RecordRepairStart() { were_victims_in_use_before_repair_ = AreVictimsInUse(); }
 
   // Whether a further eviction would take an object in use, although the latest ones have not.
-  bool IsColdMemoryExhausted();
+  // Victims that are in use only since repair has taken memory may be its own, and do not count.
+  bool IsColdMemoryExhausted(bool has_repair_taken_memory);
   // Whether `value` is not in use, and worth no more than the median of the latest victims.
   bool IsNextVictim(GroupIndex group, std::string_view key, const Entry& value) const;
 
@@ -32,6 +35,7 @@ class ColdMemoryMonitor {
     bool is_in_use = false;
   };
 
+  bool AreVictimsInUse() const;
   double SampleColdShare();
 
   NodeContext& context_;
@@ -39,6 +43,7 @@ class ColdMemoryMonitor {
   const NamespaceArbiter& arbiter_;
   std::deque<Victim> victims_;  // Whose gets this node has seen. The latest is last.
   std::array<SampleCursor, kSizeClassCount> cursors_;
+  bool were_victims_in_use_before_repair_ = false;
   double cold_share_ = 0;
   TimePoint next_sample_time_ = TimePoint::min();
 };

@@ -45,6 +45,7 @@ void RepairAllowance::AddGrowth(GroupIndex group, double coded_bytes) {
 
 void RepairAllowance::RecordDecoding(GroupIndex group, uint64_t size_bytes) {
   if (IsGrowing(group)) accesses_.RecordRepair();
+  if (GetDecodedBytes() == 0) cold_memory_.RecordRepairStart();
   decoded_bytes_.try_emplace(group, kHorizon, kDecodingResolution)
       .first->second.AddAmount(context_.environment.GetTime(), static_cast<double>(size_bytes));
 }
@@ -90,8 +91,9 @@ bool RepairAllowance::EvictIfNextVictim(GroupIndex group, const std::string& key
 }
 
 uint64_t RepairAllowance::ComputeAllowance(TimePoint start_time) {
-  const uint64_t size_bytes = SubtractSaturating(PredictGrowth(start_time), GetDecodedBytes());
-  return size_bytes == 0 || cold_memory_.IsColdMemoryExhausted() ? 0 : size_bytes;
+  const uint64_t decoded_bytes = GetDecodedBytes();
+  const uint64_t size_bytes = SubtractSaturating(PredictGrowth(start_time), decoded_bytes);
+  return size_bytes == 0 || cold_memory_.IsColdMemoryExhausted(decoded_bytes > 0) ? 0 : size_bytes;
 }
 
 uint64_t RepairAllowance::PredictGrowth(TimePoint start_time) const {
