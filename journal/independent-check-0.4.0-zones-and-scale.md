@@ -73,3 +73,8 @@ No fault test since `aea7458d` was deleted or had a limit loosened.
 | Every seed sets `map_block_size = 5` and `max_direct_map_change_count = 0` | The same checks, but with more than five nodes, **fewer map updates take the direct path** that small clusters use. |
 | Two tests of TLS connections have `stall_timeout = 1h` | They no longer fail on a slow handshake, which is not their subject. |
 | `WorkPriorityTest` | Its bounds follow the new aging rule: a changed specification. |
+
+## After the last fix
+
+The four scenarios ran again on the final product code: 31,577 gets, 5,247 saved sets and 5,212 listings, with no wrong, stale or lost answer. **One scenario still failed.** A worker with a limit of 48 descriptors could not open a
+file of its own. It had 13 open without any client, and calls may use 32 at any limit. That is documented, but it leaves such a program almost none. It was not run again, and nothing was changed.

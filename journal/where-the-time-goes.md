@@ -136,6 +136,7 @@ In plain text the p50 is now 2.2 times its limit instead of 3.4, and the p99 2.3
 
 **Growth did not finish.** No counted get missed and nothing was evicted, but 200 s after 800 nodes had registered, none had all of its slots. So the last column is a cluster that is rebalancing, on machines with five nodes each and
 24% idle time. It does not say what a settled cluster of 1,000 machines does. A `bench` command also took 25 s longer to start or end there, probably for its report of 1,000 nodes, which 598 commands asked for at once.
+The controller logged 730 warnings that a node answered only through other nodes, mostly while nodes registered. Their cause is unknown.
 
 ### What stands in the way
 
