@@ -2,6 +2,7 @@
 
 import base64
 import concurrent.futures
+import itertools
 import json
 import random
 import re
@@ -125,12 +126,19 @@ def test_team_token_sees_only_its_own_keys(teams):
     wait_until(lambda: list_prefixes("sales") == ["sales/"], "usage has the team's set")
     wait_until(lambda: "finance/" in list_prefixes("admin"), "usage has the other team's set")
 
+    def repeat_get(top, token_name, key):
+        while not top.done():
+            teams.run_command(token_name, "get", key)
+
+    # A command can take longer than the first interval, as under the thread sanitizer.
+    intervals = (f"--interval={min(2**index, 30)}s" for index in itertools.count())
+
     def read_hot_keys():
         with concurrent.futures.ThreadPoolExecutor() as executor:
-            top = executor.submit(run_json_command, "sales", "top", "--interval=1s")
-            while not top.done():
-                teams.run_command("finance", "get", "finance/payroll")
-                teams.run_command("sales", "get", "sales/report")
+            top = executor.submit(run_json_command, "sales", "top", next(intervals))
+            other_team = executor.submit(repeat_get, top, "finance", "finance/payroll")
+            repeat_get(top, "sales", "sales/report")
+            other_team.result()
         return [row["key"] for row in top.result()["keys"]]
 
     assert wait_until(read_hot_keys, "top has seen a get") == ["sales/report"]
