@@ -69,7 +69,7 @@ Between two equal links, storing and forwarding doubles the time of a lone get, 
 
 ### Throughput
 
-**The target of twice MinIO's throughput is missed on 16 cores, at 1.06x.** With the servers on 4 cores, one run gave 4.2 against 1.5 GB/s, so the cost of a byte is not the obstacle.
+**The target of twice MinIO's throughput was missed on 16 cores at `6415fc9`, at 1.06x,** and [at 1.8x](measurements-0.4.0.md#the-s3-gateway) after the changes below. With the servers on 4 cores, one run gave 4.2 against 1.5 GB/s, so the cost of a byte is not the obstacle.
 One gateway does not use its cores, where MinIO's clients spread over 15 processes. On 8 cores, a quarter of the time was idle, and the rest had no single hot spot:
 
 | share of the servers' samples | work |
