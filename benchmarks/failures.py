@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures recovery from a mass failure and from a controller outage. See docs/membership.md.
+"""Measures recovery from a mass failure or a controller outage. See docs/internals/membership.md.
 
 Prints one line of JSON for each run, and fails on a wrong value or an unexplained miss.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures rebalancing, and what a large cluster costs. See docs/membership.md."""
+"""Measures rebalancing, and what a large cluster costs. See docs/internals/membership.md."""
 
 import argparse
 import hashlib

@@ -52,4 +52,4 @@ A get failed with 8 or 9 free descriptors and the host cache, which keeps two, a
 its own get was about to leave one idle. It now waits for that, and gets of 8 MiB succeed with one free descriptor. The cache also stays off below 34.
 
 The same report had gets fail with 20 MB of free address space. A sweep in steps of 3 MiB showed failures below 44 MiB with the cache and without it, in either order: a new buffer needs
-[32 MiB to spare](../docs/client-runtime.md), and a get succeeds only if the pool happens to have its buffers.
+[32 MiB to spare](../docs/internals/client-runtime.md), and a get succeeds only if the pool happens to have its buffers.

@@ -156,7 +156,7 @@ A last comparison ran `1ac97965` on another 32-core machine, whose cores waited 
 In the same rounds, 32 processes that only copy with non-temporal stores and read the copy, as a get does, reached 37.7, 38.2 and 37.5 GB/s. Twice memcached's 15 to 18 GB/s on a quiet machine is 80 to 95% of that, before any TCP or parity.
 The `scaled` row needs a quiet machine to rule out a regression.
 
-Sending the data chunks by reference would save a fifth of a set's CPU time. But the kernel could then read the caller's buffer after `Cancel` has returned, which [the client promises](../docs/client-runtime.md) not to do. It would apply only to loopback.
+Sending the data chunks by reference would save a fifth of a set's CPU time. But the kernel could then read the caller's buffer after `Cancel` has returned, which [the client promises](../docs/internals/client-runtime.md) not to do. It would apply only to loopback.
 
 **Sets on separate machines** filled the cache at [a third of plain TCP's rate](where-the-time-goes.md#what-stands-in-the-way). Ten processes on an emulated link of 3 Gbit/s and 2.5 ms stored 0.19 GB/s, which is about 0.26 with parity, against memcached's 0.28.
 So the protocol does not explain it. Those nodes touched their memory for the first time, in virtual machines, but that is untested.

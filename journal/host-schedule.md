@@ -2,7 +2,7 @@
 
 ## Problem
 
-Each process scheduled the shared link alone, so with one get in each there was no order. With 24 processes at 80% of 10 Gbit/s, p50 and p99 were 42 and 633 ms, against 31 and 568 ms for memcached. [docs/host-schedule.md](../docs/host-schedule.md) has the resulting rules.
+Each process scheduled the shared link alone, so with one get in each there was no order. With 24 processes at 80% of 10 Gbit/s, p50 and p99 were 42 and 633 ms, against 31 and 568 ms for memcached. [docs/internals/host-schedule.md](../docs/internals/host-schedule.md) has the resulting rules.
 
 ## Sharing
 

@@ -327,5 +327,5 @@ forward by an hour, and the controller's clock jumped back by an hour.
 | 40 clients on shared keys, 1 to 64 MiB, `--max-clock-error 50ms` | 11,807 | 60 | 2 | 0 |
 
 The first workload saturated the cores, and continued for a few minutes after the faults. Its one other
-failure was a set that a [checkpoint](../docs/repair.md#checkpoints) fenced before its commit, so its outcome
+failure was a set that a [checkpoint](../docs/internals/repair.md#checkpoints) fenced before its commit, so its outcome
 was unknown.

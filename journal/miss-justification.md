@@ -69,7 +69,7 @@ Later batches of 80,000 to 100,000 seeds, with reloads, compression and range re
 | A member that restarted during a recovery poll counted as having no state file. | A group was reset although S members had its records. |
 | Repair freed an intact duplicate in favor of a corrupt copy. | A stripe with k chunks was lost. |
 
-No batch of that size has been free of failures yet. `docs/testing.md` lists those of the latest one. The fault
+No batch of that size has been free of failures yet. `docs/internals/testing.md` lists those of the latest one. The fault
 check on real processes found none of these defects: each needs a coincidence within a fraction of a second.
 
 ## Corrections of the checks

@@ -12,7 +12,7 @@ outstanding is on the path or in the link's queue. It failed wherever bytes wait
 | Four emulated hosts at 80% on 16 cores | The links carried 0.66 to 0.70 of their rate, and the p99 was 2.8 to 5.1 s. memcached sustained the load. |
 | 10 Gbit/s and 30 ms | 4 to 32% of the link. |
 
-[docs/host-schedule.md](../docs/host-schedule.md#window) has the resulting rules.
+[docs/internals/host-schedule.md](../docs/internals/host-schedule.md#window) has the resulting rules.
 
 ## Roofline
 

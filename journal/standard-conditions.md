@@ -73,7 +73,7 @@ did not support.
 
 ## The check of `a5c478a`
 
-A model that wrote none of the code ran it. [Testing](../docs/testing.md#long-checks) has the results. Each check ran once, with the seeds of
+A model that wrote none of the code ran it. [Testing](../docs/internals/testing.md#long-checks) has the results. Each check ran once, with the seeds of
 the earlier runs, on its own 8-core VM. The seeds and `local` were each split over eight VMs, and the mutations over six. The
 read-only runs at `--fill 100` were new, because the previous losses were in full caches. All of it took 103 core-hours.
 

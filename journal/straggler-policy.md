@@ -46,7 +46,7 @@ Extra chunks now cost more latency than they save. Remembering slow nodes gained
 
 ## Decision
 
-The default reads k+2 chunks where a chunk is cheap next to a round trip, and hedges on late replies and stalled transfers everywhere. [docs/reads.md](../docs/reads.md#slow-nodes) has the present rules, and [transfer-scheduling.md](transfer-scheduling.md) explains how real links changed them.
+The default reads k+2 chunks where a chunk is cheap next to a round trip, and hedges on late replies and stalled transfers everywhere. [docs/internals/reads.md](../docs/internals/reads.md#slow-nodes) has the present rules, and [transfer-scheduling.md](transfer-scheduling.md) explains how real links changed them.
 
 ## What went wrong first
 

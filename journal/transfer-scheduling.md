@@ -4,7 +4,7 @@
 
 Each get asked ten holders for their whole chunks at once. That overflowed the switch's buffer, and the client then hedged against congestion that it had caused. With 128 threads on 400 Mbit/s, 51% of the link carried useful bytes; on 100 Mbit/s with a 30 ms round trip, 203 of 243 gets failed.
 
-[docs/reads.md](../docs/reads.md) has the resulting rules. Unless stated, each figure below is **one run** of `bench --profile network` with 16 nodes, for 4 to 12 s, on a 32-core virtual machine that other jobs loaded heavily, at times with 37% of its CPU time stolen. They guided the design, and are no benchmark results.
+[docs/internals/reads.md](../docs/internals/reads.md) has the resulting rules. Unless stated, each figure below is **one run** of `bench --profile network` with 16 nodes, for 4 to 12 s, on a 32-core virtual machine that other jobs loaded heavily, at times with 37% of its CPU time stolen. They guided the design, and are no benchmark results.
 
 ## Roofline
 

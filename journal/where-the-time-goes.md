@@ -22,7 +22,7 @@ use 4 GB of its own keys. Every byte is checked. With faults, two nodes at a tim
 **The limit.** Just before the run, every host reads from 32 random nodes with plain TCP for 6 s, all at once (`tcp_probe.py`). The limit of a get is its latency on an ideal link of that host's
 rate, which receives the same gets, serves the shortest remainder first, and adds 2 ms. It leaves out the sets and the check of the value.
 
-**Phases** are those of [a read's trace](../docs/reads.md#phases). `start_delay` is the wait for a free thread of the load generator. A typical get is the mean of those from p45 to p55. Nothing uses a disk.
+**Phases** are those of [a read's trace](../docs/internals/reads.md#phases). `start_delay` is the wait for a free thread of the load generator. A typical get is the mean of those from p45 to p55. Nothing uses a disk.
 
 ## Before the work on the window
 

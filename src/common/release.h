@@ -11,7 +11,7 @@
 namespace stripecache {
 
 // A set of protocol features. The cluster map names a level that every daemon implements, and no
-// process depends on a feature above it. docs/wire-protocol.md lists the features of each level.
+// process depends on a feature above it. docs/internals/wire-protocol.md lists the levels.
 enum class FeatureLevel : uint16_t { kLevel1 = 1, kLevel2 = 2, kLevel3 = 3, kLevel4 = 4 };
 
 // Stored state may name a lower level, but no process serves a cluster that runs at one.

@@ -19,7 +19,7 @@ namespace stripecache {
 // A member's witness is the member, or after its death the node that has its state file. A poll of
 // all nodes that finds Q witnesses shows that the group has no successor. The group then continues
 // if S members have its records. Otherwise Q witnesses accept a reset, in a second round.
-// docs/membership.md has the rules, and spec/reset.pml a model.
+// docs/internals/membership.md has the rules, and spec/reset.pml a model.
 class GroupRecovery {
  public:
   struct Reset {

@@ -35,7 +35,7 @@ struct StoredState {
                      kAppended, exiting_nodes, kAppended, access)
 };
 
-// Adds a signature, the format version and a checksum. docs/membership.md specifies the format.
+// Adds a signature, the format version and a checksum. See docs/internals/membership.md.
 std::string EncodeStoredState(const StoredState& state);
 
 // Empty `bytes` are the empty state. Fails with kCorrupt, or kInvalidArgument for a later format.

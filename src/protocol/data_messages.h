@@ -310,7 +310,7 @@ struct CommitReply {
 };
 
 // Stores a writer's record. Succeeds if the member then has this version or a higher one. Fails
-// with kFenced, or with kConflict if a creation makes every repetition fail (docs/leases.md).
+// with kFenced, or with kConflict if a creation makes every retry fail (docs/internals/leases.md).
 struct CommitRequest {
   static constexpr uint16_t kType = 22;
   static constexpr Role kRole = Role::kWrite;

@@ -4,7 +4,7 @@
 // computation. Detection of other writes does not: a *witness* is a member whose grant reached the
 // holder before the computation began, and the holder's set needs a quorum of witnesses that have
 // seen no other write to the key. A new member becomes a witness before it votes, if the others
-// prove that there was no such write. docs/leases.md has the argument.
+// prove that there was no such write. docs/internals/leases.md has the argument.
 #pragma once
 
 #include <cstdint>

@@ -168,7 +168,7 @@ def call_etcd(etcd, operation, **fields):
 
 
 def encode_state_with_dead_nodes(node_count, rack):
-    """Returns a state without a map, in the format of docs/membership.md."""
+    """Returns a state without a map, in the format of docs/internals/membership.md."""
 
     def encode_string(value):
         return struct.pack("<I", len(value)) + value

@@ -1,4 +1,4 @@
-"""A minimal client that follows docs/wire-protocol.md and shares no code with the product."""
+"""A minimal client of docs/internals/wire-protocol.md that shares no code with the product."""
 
 import collections
 import ctypes

@@ -11,7 +11,7 @@ namespace stripecache {
 Status WaitForConvergence(SimulatedCluster& cluster, Duration timeout);
 
 // Succeeds if the members lack chunks, and only because the memory for them does not exist.
-// docs/testing.md states the condition.
+// docs/internals/testing.md states the condition.
 Status CheckMemoryExhaustion(SimulatedCluster& cluster);
 
 }  // namespace stripecache

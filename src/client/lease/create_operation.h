@@ -1,4 +1,4 @@
-// The state machine that stores a value only if its key has none. See docs/leases.md.
+// The state machine that stores a value only if its key has none. See docs/internals/leases.md.
 #pragma once
 
 #include <optional>

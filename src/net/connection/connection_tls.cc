@@ -1,4 +1,4 @@
-// How a Connection chooses between TLS and plain text. See docs/wire-protocol.md.
+// How a Connection chooses between TLS and plain text. See docs/internals/wire-protocol.md.
 #include <sys/socket.h>
 
 #include <array>

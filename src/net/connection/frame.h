@@ -1,4 +1,4 @@
-// The frames of a connection, and their incremental parser. See docs/wire-protocol.md.
+// The frames of a connection, and their incremental parser. See docs/internals/wire-protocol.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// When a chunk counts as hot, and the limits on its replicas. See docs/hot-objects.md.
+// When a chunk counts as hot, and the limits on its replicas. See docs/internals/hot-objects.md.
 #pragma once
 
 #include "common/bytes.h"

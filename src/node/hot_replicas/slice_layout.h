@@ -1,4 +1,4 @@
-// How the replicas of a hot chunk divide it. See docs/hot-objects.md.
+// How the replicas of a hot chunk divide it. See docs/internals/hot-objects.md.
 #pragma once
 
 #include <cstddef>

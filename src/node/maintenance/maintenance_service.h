@@ -1,4 +1,4 @@
-// A node's background work: checkpoints, repair, chunk movement and scrubbing. See docs/repair.md.
+// A node's background work: checkpoints, repair, moves and scrubbing. See docs/internals/repair.md.
 #pragma once
 
 #include <map>

@@ -13,7 +13,7 @@
 namespace stripecache {
 
 // A write of an earlier epoch has left no more valid witnesses than its quorum omitted. A lease
-// with more has therefore seen no such write; docs/leases.md has the argument.
+// with more has therefore seen no such write; docs/internals/leases.md has the argument.
 class WitnessSurvey {
  public:
   // Asks every member of `members` in `epoch`, because some are no witnesses. `on_done` receives
