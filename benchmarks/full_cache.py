@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures faults in a full cache whose writes replace its contents every 40 minutes.
 
-Prints one line of JSON for each scenario. See docs/internals/repair.md.
+Prints one line of JSON for each scenario. See docs/repair.md.
 """
 
 import argparse

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures how fast one node rebuilds a slot of large objects. See docs/internals/repair.md."""
+"""Measures how fast one node rebuilds a slot of large objects. See docs/repair.md."""
 
 import argparse
 import json

@@ -2,7 +2,7 @@
 """Measures repair, chunk movement and hot objects on a local `scaled` cluster.
 
 Runs the named scenarios in order on one cluster, and prints one line of JSON for each. See
-docs/internals/repair.md and docs/internals/hot-objects.md.
+docs/repair.md and docs/internals/hot-objects.md.
 """
 
 import argparse

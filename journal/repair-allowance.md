@@ -69,7 +69,7 @@ objects are cold, which keeps that at 14 or fewer. It continues if writes evict 
 
 ## Results
 
-[docs/internals/repair.md](../docs/internals/repair.md#measurements) has the method. The timed runs alternated with release 0.3.1 on 32 cores.
+[docs/internals/repair.md](../docs/repair.md#measurements) has the method. The timed runs alternated with release 0.3.1 on 32 cores.
 
 | measure | runs | target |
 | --- | --- | --- |
