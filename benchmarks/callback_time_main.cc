@@ -1,5 +1,5 @@
 // Measures the CPU time of every callback of a simulated cluster whose first node is full.
-// See docs/memory.md.
+// See docs/internals/memory.md.
 #include <algorithm>
 #include <cmath>
 #include <ctime>

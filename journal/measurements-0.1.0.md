@@ -260,7 +260,7 @@ The units were checked under systemd in one virtual machine: start, restart with
 
 ## Fuzzing
 
-These runs of the [fuzzers](../docs/security.md#fuzzing) found nothing.
+These runs of the [fuzzers](../docs/internals/testing.md#fuzzing) found nothing.
 
 | target | CPU-minutes | inputs |
 | --- | --- | --- |

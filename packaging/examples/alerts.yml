@@ -1,4 +1,4 @@
-# Prometheus alert rules for one cluster. docs/operations.md says how to respond to each.
+# Prometheus alert rules for one cluster. docs/monitoring.md says how to respond to each.
 groups:
   - name: stripecache
     rules:

@@ -1,4 +1,4 @@
-// Fuzz targets for the wire protocol. Each aborts on a finding. docs/security.md has the commands.
+// Fuzz targets for the wire protocol. Each aborts on a finding. See docs/internals/testing.md.
 #pragma once
 
 #include <cstddef>
