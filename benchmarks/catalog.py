@@ -1,4 +1,4 @@
-"""The experiments that compare.py runs, with their targets. docs/bench.md lists them."""
+"""The experiments of compare.py, with their targets. See docs/internals/benchmark-scripts.md."""
 
 import os
 import shlex

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs experiments, and prints their results as Markdown tables. See docs/bench.md.
+"""Runs experiments, and prints Markdown tables. See docs/internals/benchmark-scripts.md.
 
 The variants of an experiment alternate within each round. A cell is the median over the rounds,
 followed by the worst round in parentheses.

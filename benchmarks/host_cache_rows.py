@@ -1,4 +1,4 @@
-"""The rows of network.py for the host cache. docs/bench.md lists them."""
+"""The rows of network.py for the host cache. See docs/internals/benchmark-scripts.md."""
 
 from catalog import GET_P99
 from experiment import Metric

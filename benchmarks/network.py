@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the targets for network links and compression. Requires root. See docs/bench.md.
+"""Measures the targets for links and compression, as root. See docs/internals/benchmark-scripts.md.
 
 Prints the figures of each variant, and then a short summary of the targets. A figure is the median
 over the alternating rounds, followed by the worst round in parentheses.

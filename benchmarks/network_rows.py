@@ -1,4 +1,4 @@
-"""The variants and targets that network.py measures. docs/bench.md lists the rows."""
+"""The variants and targets of network.py. See docs/internals/benchmark-scripts.md."""
 
 from dataclasses import dataclass, field
 

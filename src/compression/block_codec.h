@@ -1,4 +1,4 @@
-// Compresses and decompresses one block of a value. docs/compression.md specifies the format.
+// Compresses and decompresses one block of a value. See docs/internals/compression.md.
 #pragma once
 
 #include <zstd.h>

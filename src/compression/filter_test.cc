@@ -9,7 +9,7 @@
 namespace stripecache {
 namespace {
 
-// The definition in docs/compression.md, for one element at a time.
+// The definition in docs/internals/compression.md, for one element at a time.
 Bytes ApplyScalarFilter(Filter filter, ByteSpan elements) {
   const size_t width = filter.element_bytes;
   const size_t count = elements.size() / width;
