@@ -1,4 +1,5 @@
 // The records of a TLS stream against those of libssl, in both roles and with each cipher suite.
+#include <absl/strings/escaping.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <poll.h>
@@ -6,6 +7,8 @@
 
 #include "net/connection/socket.h"
 #include "net/loopback_test_fixture.h"
+#include "net/tls/openssl.h"
+#include "net/tls/record_cipher.h"
 #include "net/tls/tls_stream.h"
 
 namespace stripecache {
@@ -27,7 +30,13 @@ class TlsInteroperationTest : public testing::TestWithParam<Parameters> {
                         : CreateTlsServerStream(stream_socket.Get(), contexts);
     const SslContext identity = *contexts.GetServerContext();
     const SslContext context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+    SSL_CTX_set_keylog_callback(context.get(), [](const SSL* ssl, const char* line) {
+      const std::string text(line);
+      if (text.starts_with(IsClient() ? "SERVER_TRAFFIC_SECRET_0 " : "CLIENT_TRAFFIC_SECRET_0 "))
+        *static_cast<std::string*>(SSL_get_app_data(ssl)) = text.substr(text.rfind(' ') + 1);
+    });
     peer.reset(SSL_new(context.get()));
+    SSL_set_app_data(peer.get(), &peer_secret_digits);
     SSL_set_ciphersuites(peer.get(), std::get<1>(GetParam()).c_str());
     SSL_use_certificate(peer.get(), SSL_CTX_get0_certificate(identity.get()));
     SSL_use_PrivateKey(peer.get(), SSL_CTX_get0_privatekey(identity.get()));
@@ -61,6 +70,25 @@ class TlsInteroperationTest : public testing::TestWithParam<Parameters> {
   std::string Encrypt(std::string_view text) {
     CHECK(SSL_write(peer.get(), text.data(), static_cast<int>(text.size())) > 0);
     return TakeRecords();
+  }
+  // Returns authentic records of the peer with contents that libssl refuses to send. Call it once.
+  std::string EncryptContents(const std::vector<std::pair<ContentType, std::string>>& contents) {
+    // The new key starts at sequence number 0.
+    SSL_key_update(peer.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+    SSL_do_handshake(peer.get());
+    std::string records = TakeRecords();
+    const OpenSslScope scope;
+    const std::unique_ptr<RecordCipher> cipher = *RecordCipher::Create(
+        SSL_CIPHER_get_protocol_id(SSL_get_current_cipher(peer.get())),
+        absl::HexStringToBytes(peer_secret_digits), /*is_for_encryption=*/true);
+    CHECK(cipher->UpdateKey().IsOk());
+    for (const auto& [type, content] : contents) {
+      const std::span<const char> piece = content;
+      std::string record(content.size() + kTlsRecordOverheadBytes, '\0');
+      CHECK(cipher->EncryptRecord(type, {&piece, 1}, record.data()).IsOk());
+      records += record;
+    }
+    return records;
   }
   // Returns fewer bytes after an alert.
   std::string Decrypt(size_t size) {
@@ -112,6 +140,7 @@ class TlsInteroperationTest : public testing::TestWithParam<Parameters> {
   FileDescriptor stream_socket;
   FileDescriptor peer_socket;
   std::unique_ptr<ByteStream> stream;
+  std::string peer_secret_digits;
   std::unique_ptr<SSL, void (*)(SSL*)> peer{nullptr, SSL_free};
 };
 
@@ -213,6 +242,54 @@ TEST_P(TlsInteroperationTest, RejectsOversizedRecord) {
 TEST_P(TlsInteroperationTest, RejectsUnprotectedCloseNotify) {
   CompleteHandshake();
   ExpectRejection({"\x15\3\3\0\2\1\0", 7}, "not protected", SSL_AD_UNEXPECTED_MESSAGE);
+}
+
+TEST_P(TlsInteroperationTest, RejectsKeyUpdateWithUnknownRequest) {
+  CompleteHandshake();
+  ExpectRejection(EncryptContents({{ContentType::kHandshake, {"\x18\0\0\1\2", 5}}}),
+                  "request_update", SSL_AD_ILLEGAL_PARAMETER);
+}
+
+TEST_P(TlsInteroperationTest, RejectsKeyUpdateWithoutBody) {
+  CompleteHandshake();
+  ExpectRejection(EncryptContents({{ContentType::kHandshake, {"\x18\0\0\0", 4}}}), "KeyUpdate",
+                  SSL_AD_DECODE_ERROR);
+}
+
+TEST_P(TlsInteroperationTest, RejectsKeyUpdateThatDoesNotEndItsRecord) {
+  CompleteHandshake();
+  ExpectRejection(EncryptContents({{ContentType::kHandshake, {"\x18\0\0\1\0\x18", 6}}}),
+                  "unexpected handshake message", SSL_AD_UNEXPECTED_MESSAGE);
+}
+
+TEST_P(TlsInteroperationTest, RejectsAlertInsideHandshakeMessage) {
+  CompleteHandshake();
+  ExpectRejection(EncryptContents({{ContentType::kHandshake, "\x18"},
+                                   {ContentType::kAlert, {1, SSL_AD_USER_CANCELLED}},
+                                   {ContentType::kAlert, {1, SSL_AD_CLOSE_NOTIFY}}}),
+                  "interrupts a handshake message", SSL_AD_UNEXPECTED_MESSAGE);
+}
+
+TEST_P(TlsInteroperationTest, RejectsTruncatedAlert) {
+  CompleteHandshake();
+  ExpectRejection(EncryptContents({{ContentType::kAlert, "\1"}}), "2 bytes", SSL_AD_DECODE_ERROR);
+}
+
+TEST_P(TlsInteroperationTest, RejectsRecordWithoutContentType) {
+  CompleteHandshake();
+  ExpectRejection(EncryptContents({{ContentType{}, std::string(2000, '\0')}}),
+                  "unexpected content type", SSL_AD_UNEXPECTED_MESSAGE);
+}
+
+TEST_P(TlsInteroperationTest, AlteredRecordLeavesNoPlainTextInTheBuffer) {
+  CompleteHandshake();
+  std::string record = Encrypt(std::string(5000, 'a'));
+  record.back() ^= 1;
+  SendRecords(record);
+  std::string text(kMiB, '\0');
+  iovec buffer{text.data(), text.size()};
+  while (stream->ReadBytes({&buffer, 1}).IsOk()) WaitForInput(stream_socket);
+  EXPECT_EQ(text.find_first_not_of('\0'), std::string::npos);
 }
 
 TEST_P(TlsInteroperationTest, TruncatedRecordYieldsNoByte) {

@@ -28,9 +28,8 @@ constexpr size_t kHandshakeBytes = 48 * kKiB;
 // The type and the size of a handshake message.
 constexpr size_t kMessageHeaderBytes = 4;
 constexpr size_t kMaxMessageBytes = 16 * kKiB;
-// The second asks the receiver for a KeyUpdate message of its own.
+// It does not ask the receiver for a KeyUpdate message of its own.
 constexpr std::string_view kKeyUpdate("\x18\0\0\1\0", 5);
-constexpr std::string_view kKeyUpdateWithRequest("\x18\0\0\1\1", 5);
 
 Status MakeRecordError(std::string_view reason) {
   return MakeError(StatusCode::kCorrupt, "invalid TLS record: {}", reason);
@@ -192,6 +191,7 @@ class TlsStream final : public ByteStream {
   Status DecryptRecords(std::span<char>& input, BufferCursor& cursor, size_t& size);
   Status HandleAlert(std::span<const char> alert);
   Status HandleHandshakeMessages(std::span<const char> bytes);
+  Status HandleKeyUpdate(std::string_view body);
   // Removes peeked_bytes_ from the socket.
   Status ConsumeInput();
 
@@ -343,9 +343,12 @@ Status TlsStream::DecryptRecords(std::span<char>& input, BufferCursor& cursor, s
     input = input.subspan(record_size);
     if (content->type == ContentType::kHandshake) {
       RETURN_IF_ERROR(HandleHandshakeMessages(content->bytes));
+    } else if (!partial_message_.empty()) {
+      return FailWithAlert(SSL_AD_UNEXPECTED_MESSAGE,
+                           MakeRecordError("it interrupts a handshake message"));
     } else if (content->type == ContentType::kAlert) {
       RETURN_IF_ERROR(HandleAlert(content->bytes));
-    } else if (content->type != ContentType::kApplicationData || !partial_message_.empty()) {
+    } else if (content->type != ContentType::kApplicationData) {
       return FailWithAlert(SSL_AD_UNEXPECTED_MESSAGE, MakeRecordError("unexpected content type"));
     } else if (content->bytes.data() == destination.data()) {
       cursor.SkipBytes(content->bytes.size());
@@ -361,7 +364,11 @@ Status TlsStream::DecryptRecords(std::span<char>& input, BufferCursor& cursor, s
 }
 
 Status TlsStream::HandleAlert(std::span<const char> alert) {
-  const int description = alert.size() == 2 ? static_cast<uint8_t>(alert[1]) : SSL_AD_DECODE_ERROR;
+  if (alert.size() != 2) {
+    return FailWithAlert(alert.empty() ? SSL_AD_UNEXPECTED_MESSAGE : SSL_AD_DECODE_ERROR,
+                         MakeRecordError("an alert does not have 2 bytes"));
+  }
+  const int description = static_cast<uint8_t>(alert[1]);
   if (description == SSL_AD_USER_CANCELLED) return {};  // A close_notify follows.
   if (description == SSL_AD_CLOSE_NOTIFY) return {StatusCode::kUnavailable, "closed by the peer"};
   return failure_ = MakeError(StatusCode::kCorrupt, "the peer sent the TLS alert '{}'",
@@ -377,17 +384,26 @@ Status TlsStream::HandleHandshakeMessages(std::span<const char> bytes) {
     const size_t body_size = ParseBigEndian(rest.substr(1, 3));
     is_valid = body_size <= kMaxMessageBytes;
     if (kMessageHeaderBytes + body_size > rest.size()) break;
-    // The comparison also requires that the record ends here, since the next byte has another key.
-    if (rest == kKeyUpdate || rest == kKeyUpdateWithRequest) {
-      is_key_update_requested_ |= rest == kKeyUpdateWithRequest;
-      return failure_ = session_.input_cipher->UpdateKey();
-    }
+    // A KeyUpdate must end its record, since the next byte has another key.
+    if (rest[0] == SSL3_MT_KEY_UPDATE && rest.size() == kMessageHeaderBytes + body_size)
+      return HandleKeyUpdate(rest.substr(kMessageHeaderBytes));
     is_valid = is_client_ && rest[0] == SSL3_MT_NEWSESSION_TICKET;  // Which it ignores.
     rest.remove_prefix(kMessageHeaderBytes + body_size);
   }
   partial_message_ = rest;
   if (is_valid) return {};
   return FailWithAlert(SSL_AD_UNEXPECTED_MESSAGE, MakeRecordError("unexpected handshake message"));
+}
+
+Status TlsStream::HandleKeyUpdate(std::string_view body) {
+  if (body.size() != 1)
+    return FailWithAlert(SSL_AD_DECODE_ERROR, MakeRecordError("a KeyUpdate does not have 1 byte"));
+  if (body[0] != SSL_KEY_UPDATE_NOT_REQUESTED && body[0] != SSL_KEY_UPDATE_REQUESTED) {
+    return FailWithAlert(SSL_AD_ILLEGAL_PARAMETER,
+                         MakeRecordError("request_update is neither 0 nor 1"));
+  }
+  is_key_update_requested_ |= body[0] == SSL_KEY_UPDATE_REQUESTED;
+  return failure_ = session_.input_cipher->UpdateKey();
 }
 
 Status TlsStream::ConsumeInput() {
