@@ -149,6 +149,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Measurements of release 0.2.0](measurements-0.2.0.md)
 - [Separate machines before the host's schedule](multi-machine-0.2.0.md)
 - [Measurements of release 0.3.0](measurements-0.3.0.md)
+- [Separate machines up to release 0.3.0](multi-machine-0.3.0.md)
 - [Measurements of release 0.4.0](measurements-0.4.0.md)
 - [Measurements of the host cache](host-cache-measurements.md)
 - [Where the time goes on 200 machines](where-the-time-goes.md)

@@ -63,3 +63,24 @@ Evicting whole regions would avoid the compaction, but would evict popular objec
 `Prefaulter` are its background work, `UploadTracker` belongs to the data service, and the policy to
 `eviction/`, whose classes name their dependencies. `NodeContext` remains for the protocol services: nearly
 all use four to six of its six members, and none of those refers back to a service.
+
+## The longest callbacks
+
+`build/bin/callback_time run` fills one node of a simulated cluster, and measures the CPU time of each of
+its callbacks. It omits the cost of sockets. Each cell has the longest callback in each of two runs, in ms, on
+a 32-core AMD EPYC machine while all its cores were busy.
+
+| during | 32.6 GB in 16,600 chunks | 5.05 million keys |
+| --- | --- | --- |
+| eviction | 0.6, 0.5 | 3.6, 6.3 |
+| prefix deletion | 0.7, 0.4 | 2.9, 2.9 |
+| repair | 0.5, 0.4 | 2.4, 2.0 |
+| mass expiry | 2.2, 2.1 | 5.0, 3.1 |
+| drain | 0.4, 0.6 | 1.4, 1.4 |
+| release of all groups | 1.0, 2.8 | 13.2, 9.4 |
+
+The options are `--memory 33GB --min-chunk-size 256KiB --max-chunk-size 6400KiB --nodes 16 --groups 80`
+and `--memory 1350MB`.
+
+The goal is 5 ms. Only the release with 5 million keys has a callback that exceeded it in both runs. On a
+nearly empty node, an upload can wait for one huge page fault, which takes up to 8 ms on this virtual machine.

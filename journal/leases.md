@@ -84,3 +84,14 @@ has the lease.
   the computing thread stores it.
 - A thread for each computation would also keep hits fast, but would remove the limit that users set
   through the default executor. The conversions moved to their own executor instead.
+
+## A stampede
+
+`benchmarks/stampede.py` lets 100 processes miss one key on a local 16-node cluster. The computation
+takes 2.1 s. Median (worst) of 5 rounds on a busy 32-core AMD EPYC virtual machine:
+
+| first computation | computations | time to takeover | last waiter returns after the result |
+| --- | --- | --- | --- |
+| succeeds | 1 | | 0.27 (0.41) s |
+| raises | 2 | 0.059 (0.19) s | 0.46 (0.47) s |
+| is killed just after a renewal | 2 | 9.93 (9.96) s | 0.55 (0.56) s |
