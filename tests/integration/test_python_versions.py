@@ -14,7 +14,7 @@ import stripecache
 
 from harness import SOURCE_DIRECTORY, run_stripecache
 
-RELEASED_COMMITS = {"0.1": "f0a8c11", "0.2": "e781e1f"}
+RELEASED_COMMITS = {"0.1": "f0a8c11", "0.2": "e781e1f", "0.3": "be5ca7b"}
 INTERPRETERS = [sys.executable, *os.environ.get("STRIPECACHE_TEST_INTERPRETERS", "").split()]
 CURRENT_PACKAGE_PATH = os.environ["PYTHONPATH"]
 

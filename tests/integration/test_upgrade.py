@@ -513,6 +513,30 @@ def test_released_client_keeps_its_token_file_beside_named_tokens(
     assert b"needs a client of release 0.4.0" in run_released_client("team", "get", "key").stderr
 
 
+def test_upgraded_cluster_enables_zones_and_then_refuses_a_released_client(released_cluster):
+    def survives_zone():
+        status = json.loads(cluster.run_command("status", "--json").stdout)
+        return status["failure_tolerance"]["zones_enabled"] and status["failure_tolerance"]["zones"]
+
+    cluster = released_cluster
+    released_get = [RELEASED_EXECUTABLE, "get", "key-0", f"--address={cluster.address}"]
+    cluster.stop_nodes(signal.SIGTERM)
+    cluster.install_program(EXECUTABLE)
+    cluster.start_nodes("--zone={address}")
+    cluster.wait_for_logs("has moved")
+    cluster.wait_until_healthy()
+    assert "upgrade finalize" in cluster.run_command("enable-zones", expected_exit_code=3).stderr
+    cluster.run_command("upgrade", "finalize")
+    assert subprocess.check_output(released_get) == cluster.values["key-0"]
+
+    cluster.run_command("enable-zones")
+    wait_until(survives_zone, "the cluster survives a zone")
+    error = subprocess.run(released_get, capture_output=True).stderr
+    assert b"places stripes by zone, which needs a client of release 0.4.0" in error
+    cluster.nodes[0].kill()
+    assert_values_hit(cluster, cluster.values)
+
+
 def lower_stored_feature_level(path, level):
     """Rewrites a released controller's state, whose map ends with the level."""
     signature, contents = path.read_bytes().split(b"\n", 1)
