@@ -1,6 +1,7 @@
 // Concurrent calls that the caller waits for together.
 #pragma once
 
+#include <ctime>
 #include <vector>
 
 #include "net/loop/event_loop.h"
@@ -11,7 +12,8 @@ namespace stripecache {
 // Destruction cancels the calls that have no response yet.
 class CallBatch {
  public:
-  // The batch ends when `timeout` passes without any response.
+  // The batch ends when `timeout` passes without any response, unless this thread has computed for
+  // a quarter of that time: the handshakes with 1,000 nodes delay all their responses together.
   CallBatch(EventLoop& loop, Duration timeout) : loop_(loop), timeout_(timeout) {}
 
   // `callback` takes a Response<Request>. It may start further calls or finish the batch.
@@ -34,8 +36,17 @@ class CallBatch {
   void FinishEarly() { is_finished_ = true; }
 
  private:
+  static Duration GetThreadCpuTime() {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  }
+
   void RestartTimer() {
-    timer_ = loop_.StartTimer(timeout_, [this] { is_finished_ = true; });
+    timer_ = loop_.StartTimer(timeout_, [this, start_cpu_time = GetThreadCpuTime()] {
+      if (GetThreadCpuTime() - start_cpu_time > timeout_ / 4) return RestartTimer();
+      is_finished_ = true;
+    });
   }
 
   EventLoop& loop_;
