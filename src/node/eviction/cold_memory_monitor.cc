@@ -10,11 +10,14 @@ constexpr size_t kVictimCount = 16;
 // VictimSelector ranks about 48 samples for each victim, which then include a cold one in 95%.
 constexpr double kMinColdShare = 1.0 / 16;
 constexpr size_t kSampleCount = 1024;
-constexpr Duration kSampleInterval = 250ms;
+// A sample occupies the event loop for about 1 ms, so it is repeated often only near the threshold.
+constexpr Duration kMinSampleInterval = 250ms;
+constexpr Duration kMaxSampleInterval = 10s;
 
 }  // namespace
 
 void ColdMemoryMonitor::RecordVictim(GroupIndex group, std::string_view key, const Entry& value) {
+  evicted_bytes_since_sample_ += GetHolderBytes(value.header.stripe);
   if (!accesses_.ObservesReads(group, key)) return;
   if (victims_.size() == kVictimCount) victims_.pop_front();
   victims_.push_back({accesses_.ComputeRetentionValue(value), accesses_.IsInUse(value.header)});
@@ -28,9 +31,10 @@ bool ColdMemoryMonitor::AreVictimsInUse() const {
 bool ColdMemoryMonitor::IsColdMemoryExhausted(bool has_repair_taken_memory) {
   if (AreVictimsInUse() && (!has_repair_taken_memory || were_victims_in_use_before_repair_))
     return false;
-  const TimePoint now = context_.environment.GetTime();
-  if (now >= next_sample_time_) {
-    next_sample_time_ = now + kSampleInterval;
+  if (IsSampleOutdated()) {
+    sample_time_ = context_.environment.GetTime();
+    evicted_bytes_since_sample_ = 0;
+    context_.environment.CountEvent("repair.cold_memory_sampled");
     cold_share_ = SampleColdShare();
   }
   return cold_share_ < kMinColdShare;
@@ -48,11 +52,26 @@ bool ColdMemoryMonitor::IsNextVictim(GroupIndex group, std::string_view key,
   return higher_count > kVictimCount / 2;
 }
 
+double ColdMemoryMonitor::GetHolderBytesOfAllValues() const {
+  double total_bytes = 0;
+  for (const SizeClassTotals& totals : context_.store.GetTotals().size_classes)
+    total_bytes += static_cast<double>(totals.holder_bytes);
+  return total_bytes;
+}
+
+bool ColdMemoryMonitor::IsSampleOutdated() const {
+  if (!sample_time_) return true;
+  const Duration age = context_.environment.GetTime() - *sample_time_;
+  // Samples are runs of adjacent keys, so the margin allows for a large error.
+  const double margin = cold_share_ / 4 - kMinColdShare;
+  const bool is_margin_used =
+      static_cast<double>(evicted_bytes_since_sample_) >= margin * GetHolderBytesOfAllValues();
+  return age >= (is_margin_used ? kMinSampleInterval : kMaxSampleInterval);
+}
+
 double ColdMemoryMonitor::SampleColdShare() {
   const auto& size_classes = context_.store.GetTotals().size_classes;
-  double total_bytes = 0;
-  for (const SizeClassTotals& totals : size_classes)
-    total_bytes += static_cast<double>(totals.holder_bytes);
+  const double total_bytes = GetHolderBytesOfAllValues();
   double cold_share = 0;
   for (size_t index = 0; index < kSizeClassCount; ++index) {
     if (size_classes[index].holder_bytes == 0) continue;

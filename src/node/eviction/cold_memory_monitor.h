@@ -3,6 +3,7 @@
 
 #include <array>
 #include <deque>
+#include <optional>
 #include <string_view>
 
 #include "node/eviction/access_tracker.h"
@@ -36,6 +37,9 @@ class ColdMemoryMonitor {
   };
 
   bool AreVictimsInUse() const;
+  double GetHolderBytesOfAllValues() const;
+  // Whether cold_share_ may have crossed the threshold since its sample.
+  bool IsSampleOutdated() const;
   double SampleColdShare();
 
   NodeContext& context_;
@@ -45,7 +49,8 @@ class ColdMemoryMonitor {
   std::array<SampleCursor, kSizeClassCount> cursors_;
   bool were_victims_in_use_before_repair_ = false;
   double cold_share_ = 0;
-  TimePoint next_sample_time_ = TimePoint::min();
+  std::optional<TimePoint> sample_time_;
+  uint64_t evicted_bytes_since_sample_ = 0;  // As counted by GetHolderBytes.
 };
 
 }  // namespace stripecache

@@ -103,6 +103,9 @@ void GroupCoordinator::StartRound() {
   state_->is_round_running = true;
   if (std::exchange(state_->has_loss_since_round, false)) state_->settled_signature.reset();
   state_->interval = std::min(2 * state_->interval, options.idle_round_interval);
+  // A new member's tasks may take minutes, and earlier rounds would only assign them again.
+  const bool has_sources = state_->peers.size() > state_->member_count;
+  state_->announced_interval = has_sources ? options.idle_round_interval : state_->interval;
   SendProbes();
 }
 
@@ -112,7 +115,7 @@ void GroupCoordinator::SendProbes() {
     if (!peer.needs_relay && peer.member != context_.self)
       candidates.push_back(peer.member.address);
   }
-  const ProbeRequest probe{{}, context_.self.incarnation, state_->interval};
+  const ProbeRequest probe{{}, context_.self.incarnation, state_->announced_interval};
   for (Peer& peer : state_->peers) {
     peer.reply.reset();
     if (!peer.silent_since) peer.silent_since = context_.environment.GetTime();
@@ -413,7 +416,7 @@ Duration GroupCoordinator::EstimateWorkTime(const SurveyResult& result) const {
   if (previous_bytes == backlog_bytes && assigned_bytes > 0 && !result.has_task_with_room)
     return Duration::max();
   if (previous_bytes <= backlog_bytes) return work_time;
-  // The interval at most doubles in each round, so a higher factor has no effect.
+  // A higher factor would extrapolate from too little progress.
   const double factor = std::min(4.0, static_cast<double>(assigned_bytes) /
                                           static_cast<double>(previous_bytes - backlog_bytes));
   return std::max(work_time, std::chrono::duration_cast<Duration>(
@@ -423,9 +426,10 @@ Duration GroupCoordinator::EstimateWorkTime(const SurveyResult& result) const {
 void GroupCoordinator::FinishRound(Duration work_time, bool is_idle) {
   state_->is_round_running = false;
   if (state_->has_loss_since_round) work_time = 0s;
-  // The probe has announced state_->interval. After a longer one, another member would take over.
-  state_->interval = std::min(
-      state_->interval, std::max(work_time, context_.options.maintenance.busy_round_interval));
+  // After a longer interval than the announced one, another member would take over.
+  state_->interval =
+      std::min(work_time == Duration::max() ? state_->interval : state_->announced_interval,
+               std::max(work_time, context_.options.maintenance.busy_round_interval));
   // The jitter staggers the groups.
   Duration delay = state_->interval - DrawDuration(state_->interval / 3);
   const size_t coordinated_count = context_.groups.GetHeldGroups().size() / state_->member_count;

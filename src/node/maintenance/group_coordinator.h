@@ -59,6 +59,7 @@ class GroupCoordinator {
     std::vector<Peer> peers;  // Follows GetChunkHolders.
     size_t member_count = 0;
     Duration interval{0};
+    Duration announced_interval{0};  // In this round's probe. At least `interval`.
     std::unique_ptr<Checkpoint> checkpoint;
     std::unique_ptr<GroupSurvey> survey;
 

@@ -149,49 +149,56 @@ void RepairQueue::HandleNotice(RepairNotice notice) {
   for (const KeyedChunk& duplicate : notice.duplicates) FreeDuplicate(notice.header, duplicate);
   verifications_[group].duplicates = std::move(notice.critical_duplicates);
   VerifyNextDuplicate(notice.header);
-  std::erase_if(queue_, [&](const auto& entry) { return entry.second.group == group; });
+  queue_.RemoveGroup(group);
   notice.other_receivers.resize(notice.tasks.size());
   for (size_t index = 0; index < notice.tasks.size(); ++index) {
     RestoreTask& task = notice.tasks[index];
     task.other_receivers = std::move(notice.other_receivers[index]);
     if (!IsTaskValid(task)) continue;
     const TaskRank rank = RankTask(group, task);
-    queue_.emplace(rank, QueuedTask{group, std::move(task)});
-    if (queue_.size() > context_.options.maintenance.max_queued_task_count) {
-      queue_.erase(std::prev(queue_.end()));
-    }
+    queue_.AddTask(rank, {group, std::move(task)});
+    if (queue_.size() > context_.options.maintenance.max_queued_task_count) queue_.RemoveLastTask();
   }
   StartTasks();
 }
 
 // A copy costs k times less than a decoded chunk, so it precedes those of the same redundancy.
-RepairQueue::TaskRank RepairQueue::RankTask(GroupIndex group, const RestoreTask& task) const {
+TaskRank RepairQueue::RankTask(GroupIndex group, const RestoreTask& task) const {
   if (task.IsCopy()) return {task.redundancy};
   const std::optional<Entry> entry = context_.store.FindEntry(group, task.key);
   const bool is_value = entry && entry->header.kind == RecordKind::kValue;
   return {task.redundancy, is_value ? -accesses_.ComputeRepairValue(*entry) : 0};
 }
 
-// Tasks that start together share their messages, because they read from the same 15 members.
+// Tasks of one group that start together share their messages, because they read from the same 15
+// members. So a batch has one group, and one redundancy, which keeps the most urgent tasks first.
 void RepairQueue::StartTasks() {
   // Bounds the time spent on obsolete tasks before the loop serves requests again.
   constexpr int kMaxDequeueCount = 64;
   // Bounds the share of the rate limit that one batch uses in advance.
-  constexpr Duration kMaxBatchCost = 100ms;
-  for (int count = 0; !queue_.empty() && CanStartTask(); ++count) {
+  constexpr Duration kMaxBatchCost = 250ms;
+  std::optional<GroupIndex> batch_group;
+  int8_t batch_redundancy = 0;
+  for (int count = 0; queue_.size() > 0 && CanStartTask(); ++count) {
+    const QueuedTask* next = queue_.FindFirstTask();
+    const QueuedTask* next_of_group = batch_group ? queue_.FindFirstTask(*batch_group) : nullptr;
+    const bool extends_batch =
+        next_of_group != nullptr && next_of_group->rank.redundancy == batch_redundancy;
+    if (extends_batch) next = next_of_group;
     const Duration delay = next_read_time_ - context_.environment.GetTime();
-    if (delay > (count == 0 ? 0s : kMaxBatchCost) || count == kMaxDequeueCount) {
+    if (delay > (extends_batch ? kMaxBatchCost : 0s) || count == kMaxDequeueCount) {
       continuation_timer_ =
           context_.environment.StartTimer(std::max<Duration>(delay, 1ms), [this] { StartTasks(); });
       return;
     }
-    const QueuedTask& next = queue_.begin()->second;
     if (const auto retry_delay =
-            IsTaskNeeded(next.group, next.task) ? StartTask(next) : std::nullopt) {
+            IsTaskNeeded(next->group, next->task) ? StartTask(*next) : std::nullopt) {
       continuation_timer_ = context_.environment.StartTimer(*retry_delay, [this] { StartTasks(); });
       return;
     }
-    queue_.erase(queue_.begin());
+    batch_group = next->group;
+    batch_redundancy = next->rank.redundancy;
+    queue_.RemoveTask(*next);
   }
 }
 
@@ -228,9 +235,7 @@ std::optional<Duration> RepairQueue::StartTask(const QueuedTask& queued) {
     // The next round may come only after the holder's entry has expired. The retry therefore also
     // precedes the queued tasks of the same redundancy.
     if (!failed_holders.empty() && !queued.is_retry) {
-      const TaskRank rank{queued.task.redundancy};
-      queue_.emplace_hint(queue_.lower_bound(rank), rank,
-                          QueuedTask{queued.group, queued.task, /*is_retry=*/true});
+      queue_.AddTask({queued.task.redundancy}, {queued.group, queued.task, /*is_retry=*/true});
     } else if (!failed_holders.empty()) {
       RecordHolderShortage(purpose);
     }
@@ -246,18 +251,15 @@ std::optional<Duration> RepairQueue::StartTask(const QueuedTask& queued) {
 
 std::optional<ChunkForwarder::ClaimedTask> RepairQueue::ClaimTask(
     const ForwardChunkRequest& request) {
-  const auto entry = std::ranges::find_if(queue_, [&](const auto& other) {
-    const auto& [group, task, is_retry] = other.second;
-    return ChunkId{task.stripe.id, task.index} == request.chunk && group == request.group;
-  });
-  if (entry == queue_.end() || !IsTaskNeeded(request.group, entry->second.task)) return {};
-  const RestoreTask& task = entry->second.task;
+  const QueuedTask* queued = queue_.FindTask(request.group, request.chunk);
+  if (queued == nullptr || !IsTaskNeeded(request.group, queued->task)) return {};
+  const RestoreTask& task = queued->task;
   const RestorePurpose purpose = allocator_.ClassifyTask(request.group, task);
   ChunkForwarder::ClaimedTask claimed{task,
                                       allocator_.AllocateChunk(request.group, task, purpose).buffer,
-                                      CreateStoreCallback(entry->second, purpose)};
+                                      CreateStoreCallback(*queued, purpose)};
   if (!claimed.buffer) return {};
-  queue_.erase(entry);
+  queue_.RemoveTask(*queued);
   return claimed;
 }
 

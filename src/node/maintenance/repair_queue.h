@@ -2,7 +2,6 @@
 // valuable objects, at a limited rate.
 #pragma once
 
-#include <limits>
 #include <map>
 #include <memory>
 #include <optional>
@@ -12,6 +11,7 @@
 #include "node/maintenance/chunk_forwarder.h"
 #include "node/maintenance/chunk_restore.h"
 #include "node/maintenance/restore_allocator.h"
+#include "node/maintenance/restore_task_set.h"
 
 namespace stripecache {
 
@@ -39,20 +39,6 @@ class RepairQueue {
   bool LacksHolders() const { return context_.environment.GetTime() < holder_shortage_end_time_; }
 
  private:
-  struct QueuedTask {
-    GroupIndex group = 0;
-    RestoreTask task;
-    bool is_retry = false;
-  };
-
-  // Lower values run first.
-  struct TaskRank {
-    int8_t redundancy = 0;
-    double negated_value = -std::numeric_limits<double>::infinity();
-
-    auto operator<=>(const TaskRank&) const = default;
-  };
-
   struct Verification {
     std::vector<CriticalDuplicate> duplicates;
     Handle call;
@@ -94,7 +80,7 @@ class RepairQueue {
   const AccessTracker& accesses_;
   RouteTable routes_{context_};
   ChunkForwarder forwarder_{context_, std::bind_front(&RepairQueue::ClaimTask, this)};
-  std::multimap<TaskRank, QueuedTask> queue_;
+  RestoreTaskSet queue_;
   std::map<StripeId, ChunkRestore> running_;
   std::map<GroupIndex, Verification> verifications_;
   // Holders that failed a read, and when they may be tried again.
