@@ -130,6 +130,17 @@ TEST_F(FailureDetectionTest, DelayedHeartbeatOfAnEarlierIncarnationProvesNothing
   EXPECT_EQ(GetChangeCount(), 0);
 }
 
+TEST_F(FailureDetectionTest, SlowFirstProbeOfANewNodeIsNoProblem) {
+  network.SetMessageFilter([&](const SentMessage& message) {
+    const bool is_direct_probe =
+        message.IsRequest<IdentifyRequest>() && message.source == leader->process.GetAddress();
+    return MessageFault{.extra_delay = is_direct_probe ? 1s : 0s};
+  });
+  AddNode();
+  EXPECT_FALSE(WaitUntil([&] { return !GetStatus().diagnoses.empty(); }, 10s));
+  EXPECT_GT(network.GetCounter("membership.call_relayed"), 0);
+}
+
 TEST_F(FailureDetectionTest, NodeThatSendsHeartbeatsButGetsNoRequestsIsReplaced) {
   network.SetMessageFilter([&](const SentMessage& message) {
     return MessageFault{.is_dropped = !message.is_reply &&

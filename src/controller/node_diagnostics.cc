@@ -46,6 +46,7 @@ void NodeDiagnostics::DiagnoseNodes(std::span<RegisteredNode> nodes, Duration su
                            : 0s;
     node.health.reachable_time =
         node.IsReachable() ? node.health.reachable_time + options_.tick_interval : 0s;
+    node.health.relayed_time = node.relay ? node.health.relayed_time + options_.tick_interval : 0s;
     node.health.timeout_reports.AdvanceTime(options_.tick_interval);
     node.health.slowness_reports.AdvanceTime(options_.tick_interval);
     const std::optional<NodeProblem> problem = ChooseProblem(node);
@@ -169,7 +170,9 @@ std::optional<NodeProblem> NodeDiagnostics::ChooseProblem(const RegisteredNode& 
   }
   if (node.health.time_without_direct_heartbeat >= options_.failure_detection.slow_timeout)
     return NodeProblem::kNoHeartbeats;
-  if (node.relay && node.IsReachable()) return NodeProblem::kUnreachableByController;
+  // An indirect probe also wins against a direct one that is merely slow, as in a TLS handshake.
+  if (node.health.relayed_time > options_.call_timeout && node.IsReachable())
+    return NodeProblem::kUnreachableByController;
   if (node.health.timeout_reports.HasTwoClients()) return NodeProblem::kUnreachableByClients;
   if (node.health.slowness_reports.HasTwoClients()) return NodeProblem::kSlowForClients;
   return std::nullopt;

@@ -66,6 +66,7 @@ struct NodeHealth {
   Duration time_without_heartbeat{0};  // While it answers probes.
   // The same, but a heartbeat through a relay counts only while the controller needs one too.
   Duration time_without_direct_heartbeat{0};
+  Duration relayed_time{0};          // Since the controller last called it without a relay.
   bool is_quarantined = false;       // It runs, but its slots must be reassigned.
   bool is_unstable = false;          // It gets slots only if the cluster needs it.
   bool is_transfer_overdue = false;  // As of the previous tick.
