@@ -13,6 +13,8 @@ namespace {
 // state transfers after one failure over a second or two, and still handles a mass failure quickly.
 constexpr size_t kMinProposalsPerTick = 4;
 constexpr size_t kBacklogDivisor = 10;
+// ControllerOptions::max_changes_per_tick applies to each this many nodes.
+constexpr size_t kNodeCountPerChangeLimit = 384;
 // This many nodes drain all their slots at once. More nodes share that number of slots.
 constexpr double kUnlimitedDrainCount = 2;
 // A node gets this many former slots back at a time. It may be nearly full, and each state transfer
@@ -460,7 +462,9 @@ std::vector<Proposal> ChangeScheduler::TakeProposals() {
   });
   const size_t limit = std::max(kMinProposalsPerTick, proposals.size() / kBacklogDivisor);
   pacer_.AddCredit(registry_, options_.tick_interval);
-  size_t remaining_count = std::min<size_t>(limit, options_.max_changes_per_tick);
+  const size_t node_count = std::max(registry_.GetNodes().size(), kNodeCountPerChangeLimit);
+  size_t remaining_count =
+      std::min(limit, options_.max_changes_per_tick * node_count / kNodeCountPerChangeLimit);
   for (Proposal& proposal : std::exchange(proposals, {})) {
     if (CanPostpone(proposal) && !pacer_.TryStartReplacement(slot_bytes_[proposal.group])) continue;
     proposals.push_back(std::move(proposal));

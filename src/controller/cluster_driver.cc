@@ -186,6 +186,8 @@ void ClusterDriver::ReleaseChunkSources(const ReleaseSourcesNotice& notice) {
                                                                          : std::optional(source);
       })) {
     environment_.CountEvent("controller.source_released");
+    // The tick may propose the group's next change, whose epoch includes the release.
+    if (IsBatched(group)) return;
     QueueRequests(group);
     SendQueuedRequests();
   }
@@ -201,8 +203,10 @@ void ClusterDriver::AdvanceGroups(bool may_start_changes) {
     }
     StartChanges();
   }
+  changing_group_count_ = absl::c_count_if(drivers_, std::mem_fn(&GroupDriver::IsChanging));
   for (GroupIndex group = 0; group < drivers_.size(); ++group) {
-    if (is_group_confirmed_[group] && drivers_[group].IsIdle()) continue;
+    if (is_group_confirmed_[group] && drivers_[group].IsIdle() && drivers_[group].IsPublishable())
+      continue;
     const bool is_replacement_planned =
         !drivers_[group].IsBound() && !scheduler_.GetPlan()[group].empty() &&
         scheduler_.GetPlan()[group].front().reason == ChangeReason::kFailure;
@@ -226,6 +230,13 @@ void ClusterDriver::AdvanceGroups(bool may_start_changes) {
       if (latest.epoch != published.epoch) RegisterHolders(latest);
     }
   }
+}
+
+bool ClusterDriver::IsBatched(GroupIndex group) const {
+  const MemberSet& members = drivers_[group].GetConfiguration().current;
+  return changing_group_count_ >= options_.min_batched_change_count &&
+         CountMembers(members, std::bind_front(&ClusterDriver::IsReachable, this)) ==
+             members.slots.size();
 }
 
 void ClusterDriver::StartChanges() {
@@ -351,7 +362,7 @@ void ClusterDriver::HandleReports(IncarnationId incarnation, ConfigureReply repl
     if (report.group >= drivers_.size()) continue;
     if (accepts_deltas) deltas_.RecordReport(incarnation, report);
     drivers_[report.group].RecordReport(incarnation, report);
-    AdvanceGroup(report.group, /*must_await_failed_members=*/true);
+    if (!IsBatched(report.group)) AdvanceGroup(report.group, /*must_await_failed_members=*/true);
   }
   SendQueuedRequests();
 }

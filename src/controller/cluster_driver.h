@@ -68,6 +68,8 @@ class ClusterDriver {
   bool MayHaveUnknownReset(const RegisteredNode& node, ElectionState election) const;
   void RegisterHolders(const GroupConfiguration& configuration);
 
+  // Whether the group's next step waits for the tick. See min_batched_change_count.
+  bool IsBatched(GroupIndex group) const;
   void StartChanges();
   // Takes the steps that the group's reports allow, and queues the requests that follow from them.
   void AdvanceGroup(GroupIndex group, bool must_await_failed_members);
@@ -97,6 +99,7 @@ class ClusterDriver {
   // The incarnations that satisfy IsInGroup. Rebuilt by the tick after a change.
   absl::flat_hash_set<IncarnationId> holders_;
   uint64_t holders_revision_ = 0;
+  size_t changing_group_count_ = 0;  // At the last tick.
 };
 
 }  // namespace stripecache

@@ -76,7 +76,11 @@ struct ControllerOptions {
   Duration rebalance_delay = 2s;
   // A node receives the chunks of at most this fraction of its slots at a time.
   double rebalance_slot_fraction = 0.125;
+  // In a cluster of more than 384 nodes, the limit rises in proportion to their count.
   uint32_t max_changes_per_tick = 32;
+  // While this many groups are in a change, those that have no absent member take one step in each
+  // tick, so that the steps of a node's groups share their messages and the saves of its state.
+  size_t min_batched_change_count = 32;
   // In a larger cluster, one node of this many gets the map's changes and forwards them.
   size_t map_block_size = 64;
   // An update with at most this many nodes and groups goes to every node directly.

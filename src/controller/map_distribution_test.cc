@@ -62,6 +62,19 @@ TEST_F(MapDistributionTest, GrowthCostsTheControllerLittleForEachMove) {
   ExpectCurrentMaps();
 }
 
+TEST_F(MapDistributionTest, StepsOfManyChangesShareTheirMessages) {
+  options.min_batched_change_count = 4;
+  FormCluster(32, 128);
+  size_t request_count = 0;
+  GrowCluster(64, [&](const SentMessage& message) {
+    request_count += message.IsRequest<ConfigureRequest>();
+    return false;
+  });
+  // A message for each step would make 46 for each change.
+  EXPECT_LT(request_count, 20 * network.GetCounter("controller.change_proposed"));
+  ExpectCurrentMaps();
+}
+
 TEST_F(MapDistributionTest, NodesGetTheMapIfNoDistributorAnswers) {
   FormCluster(32, 16);
   size_t dropped_count = 0;

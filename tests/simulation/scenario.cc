@@ -173,6 +173,7 @@ Scenario DrawScenario(uint64_t seed) {
   DrawTopology(chooser, scenario.cluster);
   DrawNetwork(chooser, scenario.cluster.network);
   DrawMembership(chooser, scenario.cluster.controller, scenario.cluster.node.membership);
+  if (seed % 4 == 3) scenario.cluster.controller.min_batched_change_count = 1;
   DrawMaintenance(chooser, scenario.has_early_fences, scenario.cluster.node);
   DrawWorkload(chooser, scenario);
   if (scenario.fill_percent > 0) DrawFilledCache(chooser, scenario.cluster);
