@@ -106,6 +106,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [The files of a memoized call](memoize-file-inputs.md): Observe the C library's file functions, and store the files as conditions of the result.
 - [Datasets that lose parts](dataset-losses.md): Nodes remember the names of lost keys, and reading one raises.
 - [One copy of the rules for lost files](dataset-rules.md): Blocking C++ functions serve the file system and the S3 gateway.
+- [One time for writes and unnamed losses](cluster-clock.md): A cluster time runs on monotonic clocks and is never set back.
 - [Ordering a write against a reset without clocks](reset-order.md): A record names the cluster map of its write.
 - [Snapshots](snapshots.md): One write publishes a manifest, which every interface enforces.
 - [Reading datasets through libraries](dataset-read-speed.md): One lookup for each open of a file.

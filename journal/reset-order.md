@@ -35,6 +35,8 @@ In return, a controller whose clock is ahead no longer makes new files raise.
 
 ## What still uses clocks
 
+These now use the [cluster time](cluster-clock.md).
+
 - A record without a stamp: its writer, or all members that answered it, were of release 0.3.1. Raising for all of those would make such a writer's datasets unreadable for good after one reset.
 - A writer's memory of its own files also asks the clocks, because it takes the stamp of the process's latest write. Either order can only add an error.
 - The time of a merged marker, which has no moment in the map.

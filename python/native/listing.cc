@@ -23,7 +23,7 @@ py::object ConvertPage(Result<ListPage> outcome) {
 py::object ConvertListing(Result<Listing> outcome) {
   const Listing listing = GetValueOrRaise(std::move(outcome));
   py::list entries;
-  for (const auto& [key, kind, version, details, map_stamp] : listing.entries) {
+  for (const auto& [key, kind, version, details, map_stamp, clock_lead] : listing.entries) {
     entries.append(py::make_tuple(py::bytes(key), GetRecordKindName(kind), FormatVersion(version),
                                   details.size_bytes, ToSeconds(details.creation_time)));
   }

@@ -179,6 +179,8 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report, Electio
   const IncarnationId incarnation = report.node.member.incarnation;
   const RegisteredNode& node = registry_.GetNode(incarnation);
   const bool is_stopping = node.IsStopping();
+  const Duration cluster_time =
+      clock_.AdvanceTime(environment_.GetTime(), environment_.GetWallTime(), report.cluster_time);
   if (!cluster_) {
     return HeartbeatReply{.map_version = {term_.GetNumber()}, .is_drained = is_stopping};
   }
@@ -190,6 +192,7 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report, Electio
   HeartbeatReply reply = BuildMapReply(report, publisher, registry_, options_);
   reply.is_draining = node.drain.is_requested;
   reply.wall_time = environment_.GetWallTime().time_since_epoch();
+  reply.cluster_time = cluster_time;
   if (report.usage) {
     access_.GetUsage().AddSample(incarnation, *report.usage,
                                  publisher.GetMap().parameters.group_count, reply.wall_time);

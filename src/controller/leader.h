@@ -9,6 +9,7 @@
 #include "controller/node_registry.h"
 #include "controller/stored_state.h"
 #include "controller/term.h"
+#include "protocol/cluster_clock.h"
 
 namespace stripecache {
 
@@ -100,6 +101,7 @@ class Leader {
   Environment& environment_;
   const ControllerOptions& options_;
   Term term_;
+  ClusterClock clock_;
   MapVersion drain_version_;  // See StoredState.
   NodeRegistry registry_;
   AccessAdministrator access_{environment_, options_, registry_};

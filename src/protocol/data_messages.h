@@ -240,10 +240,12 @@ struct ReserveReply {
   Duration wall_time{0};  // The member's, since the Unix epoch.
   // The member has memory for a chunk of this size from each of its writers at once.
   uint64_t chunk_credit_bytes = 0;
-  MapStamp map_stamp;  // The member's.
+  MapStamp map_stamp;        // The member's.
+  Duration cluster_time{0};  // See ClusterClock. 0 if the member has none.
 
   STRIPECACHE_FIELDS(previous_clock, is_lease_valid, kAppended, has_pending_commit, kAppended,
-                     wall_time, kAppended, chunk_credit_bytes, kAppended, map_stamp)
+                     wall_time, kAppended, chunk_credit_bytes, kAppended, map_stamp, kAppended,
+                     cluster_time)
 };
 
 // Raises the member's clock to at least `version`. Fails with kOverloaded.
@@ -399,7 +401,7 @@ struct ListedDetails {
 };
 
 // The latest times at which values with a prefix may have been lost, not counting the keys that the
-// listing names. Each is since the Unix epoch, or 0 if there is no such loss.
+// listing names. Each is a cluster time, or 0 if there is no such loss.
 struct LossTimes {
   Duration direct_time{0};  // For the keys without a slash after the prefix.
   Duration nested_time{0};  // For the others.
@@ -430,7 +432,7 @@ struct ListReply {
   bool has_more = false;
   std::vector<ListedDetails> details;  // One for each of `keys`, or none.
   LossTimes loss_times;
-  Duration reset_time{0};  // Of the failure that last reset the group, since the Unix epoch, or 0.
+  Duration reset_time{0};  // Of the failure that last reset the group, in cluster time, or 0.
   // The directory of the prefix, or else a subdirectory with the prefix, if it has certainly lost a
   // key that the member can no longer name. The former only if that key was directly in it.
   std::optional<std::string> incomplete_directory;
@@ -439,10 +441,13 @@ struct ListReply {
   std::vector<MapStamp> map_stamps;  // One for each of `keys` if the scope has losses, or none.
   MapRevision reset_revision;        // With reset_time, a GroupFailure.
   uint64_t generation_sum = 0;       // The member's.
+  // How far each creation time may be ahead of the cluster time of its write. Empty if all are 0.
+  std::vector<Duration> clock_leads;
+  Duration cluster_time{0};  // See ClusterClock. 0 if the member has none.
 
   STRIPECACHE_FIELDS(floor, keys, has_more, kAppended, details, loss_times, reset_time,
                      incomplete_directory, kAppended, min_record_age, kAppended, map_stamps,
-                     reset_revision, generation_sum)
+                     reset_revision, generation_sum, kAppended, clock_leads, cluster_time)
 };
 
 inline constexpr size_t kMaxListedKeyCount = 512;

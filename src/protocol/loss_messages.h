@@ -1,5 +1,5 @@
 // The requests that copy what a group remembers of its evicted, expired and lost values (message
-// types 32 and 33). Every time here is a wall clock reading since the Unix epoch.
+// types 32 and 33). Every time here is that of a ClusterClock.
 #pragma once
 
 #include <optional>
@@ -46,6 +46,15 @@ struct LossCursor {
   STRIPECACHE_FIELDS(is_at_markers, first_key)
 };
 
+// A writer of release 0.3.1 dates a value by its wall clock alone. In a group's values up to
+// `last_version`, such a date is at most `lead` ahead of the cluster time of the write.
+struct WriterClockLead {
+  Version last_version;
+  Duration lead{0};
+
+  STRIPECACHE_FIELDS(last_version, lead)
+};
+
 struct LossPage {
   std::vector<LostKey> keys;
   std::vector<LossMarker> markers;
@@ -53,9 +62,10 @@ struct LossPage {
   std::optional<LossCursor> next_cursor;
   std::vector<PrefixDelete> prefix_deletes;  // Only in the first page.
   MapRevision reset_revision;                // With reset_time, a GroupFailure.
+  WriterClockLead writer_clock_lead;
 
   STRIPECACHE_FIELDS(keys, markers, reset_time, next_cursor, kAppended, prefix_deletes, kAppended,
-                     reset_revision)
+                     reset_revision, kAppended, writer_clock_lead)
 };
 
 struct ReadLossesRequest {

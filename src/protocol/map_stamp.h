@@ -42,7 +42,7 @@ struct MapStamp {
 
 // Upper bounds of the moment at which a reset group lost its quorum.
 struct GroupFailure {
-  Duration time{0};  // Since the Unix epoch. 0 if the group has not been reset.
+  Duration time{0};  // See ClusterClock. 0 if the group has not been reset.
   // A map that lists the restarts that caused the failure. Unknown after another cause.
   MapRevision revision;
 

@@ -61,6 +61,7 @@ struct SelfReport {
   bool accepts_map_deltas = false;       // It implements ConfigurationDelta and MapForwarder.
   bool needs_direct_map_update = false;  // Its distributor has failed or lags.
   uint64_t repair_bytes_per_second = 0;
+  Duration cluster_time{0};  // See ClusterClock. 0 if the node has none.
 
   STRIPECACHE_FIELDS(node, cluster_id, promised_term, map_version, is_stopping,
                      max_stripe_chunk_count, kAppended, max_feature_level, feature_level,
@@ -68,7 +69,8 @@ struct SelfReport {
                      memory, is_draining, kAppended, predecessors, kAppended, crash_id, kAppended,
                      has_relay, kAppended, has_suspended_groups, kAppended, access_digest,
                      kAppended, saved_feature_level, kAppended, usage, kAppended,
-                     accepts_map_deltas, needs_direct_map_update, repair_bytes_per_second)
+                     accepts_map_deltas, needs_direct_map_update, repair_bytes_per_second,
+                     kAppended, cluster_time)
 };
 
 struct HeartbeatReply {
@@ -87,10 +89,12 @@ struct HeartbeatReply {
   // Replaces `map_update`: the node that answers a GetForwardedUpdatesRequest.
   std::optional<Address> map_distributor;
   bool is_map_distributor = false;  // The receiver keeps `map_update` for such requests.
+  Duration cluster_time{0};         // See ClusterClock. 0 from release 0.3.1, and without a map.
 
   STRIPECACHE_FIELDS(map_version, map_update, is_drained, drain_refusal, kAppended, feature_level,
                      kAppended, capacity, is_draining, kAppended, may_lack_reset, kAppended,
-                     wall_time, kAppended, usage, kAppended, map_distributor, is_map_distributor)
+                     wall_time, kAppended, usage, kAppended, map_distributor, is_map_distributor,
+                     kAppended, cluster_time)
 };
 
 // Node to controller. Fails with kNotReady if the controller is not the leader, with kNotMember if

@@ -90,10 +90,11 @@ struct RecordExtension {
   std::string content_type;
   uint32_t uncompressed_bytes = 0;  // 0 unless the value is compressed.
   StripeIdKind stripe_id_kind = StripeIdKind::kRandom;
-  MapStamp map_stamp;  // From the reservation.
+  MapStamp map_stamp;      // From the reservation.
+  Duration clock_lead{0};  // `creation_time` minus the cluster time of the write.
 
   STRIPECACHE_FIELDS(creation_time, recompute_cost, content_type, kAppended, uncompressed_bytes,
-                     kAppended, stripe_id_kind, kAppended, map_stamp)
+                     kAppended, stripe_id_kind, kAppended, map_stamp, kAppended, clock_lead)
 };
 
 // Returns the defaults if `extension` is empty or malformed.

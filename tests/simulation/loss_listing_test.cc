@@ -164,7 +164,7 @@ class ResetClockTest : public LossListingTest {
     const ListEntry entry =
         cluster->RunOperation<EntryListOperation>(*client, ListOptions{key, ListScope::kOneEntry})
             ->entries.at(0);
-    return {entry.details.creation_time, entry.map_stamp};
+    return {entry.details.creation_time - entry.clock_lead, entry.map_stamp};
   }
   // Restarts all nodes without their memory. Returns the moment of an earlier value.
   WriteMoment ResetWithClocks(size_t shifted_node_count, bool is_controller_shifted,

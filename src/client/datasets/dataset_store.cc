@@ -35,9 +35,7 @@ LeaseOutcome ClientStore::AcquireLease(std::string_view key) {
       client_, key, [] { return Status(StatusCode::kMiss, ""); }, Duration(0));
 }
 
-Duration ClientStore::GetWallTime() {
-  return client_.GetCallRunner().GetCorrectedWallTime().time_since_epoch();
-}
+Duration ClientStore::GetClusterTime() { return client_.GetCallRunner().GetClusterTime(); }
 
 MapStamp ClientStore::GetWriteStamp() { return client_.GetCallRunner().GetWriteStamp(); }
 

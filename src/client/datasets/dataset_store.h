@@ -32,8 +32,8 @@ class DatasetStore {
   // Fails with kUnavailable at once if another client holds the lease.
   virtual LeaseOutcome AcquireLease(std::string_view key) = 0;
   virtual void ReleaseLease(Lease& lease) { lease.Release(); }
-  // Returns the time since the Unix epoch, comparable with the nodes' times of losses.
-  virtual Duration GetWallTime() = 0;
+  // Returns the time that dates losses. See ClusterClock.
+  virtual Duration GetClusterTime() = 0;
   // Returns that of a recent write, or zero.
   virtual MapStamp GetWriteStamp() = 0;
 
@@ -60,7 +60,7 @@ class ClientStore : public DatasetStore {
   }
   Status CreateLostFile(std::string_view key) override;
   LeaseOutcome AcquireLease(std::string_view key) override;
-  Duration GetWallTime() override;
+  Duration GetClusterTime() override;
   MapStamp GetWriteStamp() override;
 
  private:

@@ -119,12 +119,12 @@ class FakeStore final : public DatasetStore {
     return std::unique_ptr<Lease>(
         std::make_unique<FakeLease>([this, copy = std::string(key)] { leased_keys.erase(copy); }));
   }
-  Duration GetWallTime() override { return std::chrono::hours(++hour_count_); }
+  Duration GetClusterTime() override { return std::chrono::hours(++hour_count_); }
   MapStamp GetWriteStamp() override { return {}; }
 
   Status SetValue(const std::string& key, std::string value = "") {
     const std::lock_guard lock(mutex_);
-    files[key] = {RecordKind::kValue, std::move(value), GetWallTime()};
+    files[key] = {RecordKind::kValue, std::move(value), GetClusterTime()};
     return {};
   }
 
@@ -217,7 +217,7 @@ TEST_F(DatasetsTest, IncompleteDirectoryFailsUntilAllItsFilesAreDeleted) {
 
 TEST_F(DatasetsTest, FileThatPredatesAResetFailsEveryFormOfListing) {
   std::ignore = store.SetValue("b/t/day=1/1");
-  store.loss_time = store.GetWallTime();
+  store.loss_time = store.GetClusterTime();
   WriteFiles({"b/t/day=0/0", "b/t/day=1/0", "b/t/day=2/0", "b/u/0"});
   for (const char* delimiter : {"", "/"}) {
     for (const char* start_after : {"", "b/t/day=2", "b/t/z"}) {
@@ -262,7 +262,7 @@ TEST_F(DatasetsTest, UnnamedLossOfAnOldManifestPreventsNoPublication) {
 TEST_F(DatasetsTest, SnapshotIsNotPublishedAfterAnUnnamedLossOrALateFreeing) {
   for (const bool is_freed : {false, true}) {
     Result<SnapshotWriter> writer = SnapshotWriter::Start(store, "b/t");
-    if (!is_freed) store.loss_time = store.GetWallTime();
+    if (!is_freed) store.loss_time = store.GetClusterTime();
     WriteFiles({writer->GetRoot() + "/0"});
     store.on_listing = [&](const Listing& /*listing*/) {
       if (is_freed) store.files.erase(FindSnapshot(writer->GetRoot())->GetManifestKey());
@@ -275,7 +275,7 @@ TEST_F(DatasetsTest, SnapshotIsNotPublishedAfterAnUnnamedLossOrALateFreeing) {
 
 TEST_F(DatasetsTest, MissingChunkOfAnArrayThatPredatesAResetIsLost) {
   WriteFiles({"b/old/zarr.json"});
-  store.loss_time = store.GetWallTime();
+  store.loss_time = store.GetClusterTime();
   WriteFiles({"b/new/zarr.json"});
   EXPECT_EQ(ReadFile("b/old/c/0"), kDataLostCode);
   EXPECT_EQ(ReadFile("b/new/c/0"), StatusCode::kMiss);
@@ -284,7 +284,7 @@ TEST_F(DatasetsTest, MissingChunkOfAnArrayThatPredatesAResetIsLost) {
 TEST_F(DatasetsTest, WriterThatOutlivesItsFilesMarksThoseOfTheSameDataset) {
   WriteFiles({"b/t/day=0/0", "b/u/day=0/0"});
   store.files.clear();
-  store.loss_time = store.GetWallTime();
+  store.loss_time = store.GetClusterTime();
   WriteFiles({"b/t/day=1/0"});
   EXPECT_EQ(ReadFile("b/t/day=0/0"), kDataLostCode);
   EXPECT_EQ(ReadFile("b/u/day=0/0"), StatusCode::kMiss);

@@ -22,10 +22,11 @@ Result<FileListing> ListFiles(DatasetStore& store, const ListOptions& options) {
   ASSIGN_OR_RETURN(Listing listing, store.ListEntries(options));
   std::vector<ListedFile> files;
   files.reserve(listing.entries.size());
-  for (auto& [key, kind, version, details, map_stamp] : listing.entries) {
+  for (auto& [key, kind, version, details, map_stamp, clock_lead] : listing.entries) {
     files.push_back(kind == RecordKind::kValue
                         ? ListedFile{std::move(key), "", details.size_bytes, FormatVersion(version),
-                                     details.creation_time, /*is_absent=*/false, map_stamp}
+                                     details.creation_time, /*is_absent=*/false, map_stamp,
+                                     clock_lead}
                         : ListedFile{std::move(key), GetRecordKindName(kind)});
   }
   return FileListing{options.prefix,
@@ -189,7 +190,7 @@ Result<FileListing> FetchConfirmedListing(DatasetStore& store, const ListOptions
     earlier = std::move(later);
     ASSIGN_OR_RETURN(later, FetchListing(store, options));
     if (later.is_settled) return later;
-    added_files = ListRemovedFiles(earlier, later, store.GetWallTime());
+    added_files = ListRemovedFiles(earlier, later, store.GetClusterTime());
     if (added_files.empty()) break;
   }
   std::vector<ListedFile> markers;

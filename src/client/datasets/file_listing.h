@@ -27,8 +27,9 @@ struct ListedFile {
   // A target that an unfinished copy has neither written nor marked as lost.
   bool is_absent = false;
   MapStamp map_stamp;
+  Duration clock_lead{0};
 
-  WriteMoment GetWriteMoment() const { return {creation_time, map_stamp}; }
+  WriteMoment GetWriteMoment() const { return {creation_time - clock_lead, map_stamp}; }
   bool IsLost() const { return !miss_reason.empty(); }
   // These include the files that a copy or delete has marked as lost.
   bool IsExpired() const { return miss_reason == "expired"; }

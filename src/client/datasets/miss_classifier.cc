@@ -145,8 +145,9 @@ Result<bool> MissClassifier::MayPredateLoss(DatasetStore& store, std::string_vie
   if (listing.files.empty()) return false;
   std::map<MapStamp, Duration> writes;
   for (const ListedFile& file : listing.files) {
-    Duration& time = writes.try_emplace(file.map_stamp, file.creation_time).first->second;
-    time = std::min(time, file.creation_time);
+    const WriteMoment moment = file.GetWriteMoment();
+    Duration& time = writes.try_emplace(moment.stamp, moment.time).first->second;
+    time = std::min(time, moment.time);
   }
   const std::lock_guard lock(mutex_);
   earliest_writes_.SetValue(directory, writes);

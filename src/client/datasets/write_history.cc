@@ -12,7 +12,7 @@ namespace {
 // Neither a reset nor the loss of a file and then of its name fits between closer writes.
 constexpr Duration kMinLossTime = std::chrono::milliseconds(50);
 
-// A concurrent write may have supplied the stamp, so the clocks must also exclude a reset.
+// A concurrent write may have supplied the stamp, so the times must also exclude a reset.
 bool MayHaveLostWrite(const FileListing& entry, const WriteMoment& write) {
   return entry.MayHaveLossAfter(write) || entry.MayHaveLossAfter({write.time});
 }
@@ -24,8 +24,8 @@ Result<std::vector<std::string>> WriteHistory::FinishWrite(
     std::chrono::steady_clock::time_point start_time) {
   // The publication of a snapshot detects every loss since its start.
   if (FindSnapshot(key)) return std::vector<std::string>();
-  // The write has measured how far this clock is ahead of the nodes', which date the losses.
-  const Duration now = store.GetWallTime();
+  // The write has read the cluster time from the nodes.
+  const Duration now = store.GetClusterTime();
   const FileWrite write(key, WriteMoment{now - (std::chrono::steady_clock::now() - start_time),
                                          store.GetWriteStamp()});
   // Zarr looks for metadata once to create it, and more often to open or else create it.
@@ -81,7 +81,7 @@ Status WriteHistory::FindSuspectKeys(DatasetStore& store, std::string_view key) 
   }
   for (const auto& [last_key, write] : directories) {
     const auto& [moment, directory] = write;
-    if (std::chrono::abs(store.GetWallTime() - moment.time) <= kMinLossTime) continue;
+    if (std::chrono::abs(store.GetClusterTime() - moment.time) <= kMinLossTime) continue;
     ASSIGN_OR_RETURN(const FileListing entry, FetchEntry(store, last_key));
     if (!MayHaveLostWrite(entry, moment) || entry.MayLackFiles()) continue;
     const std::string prefix = fmt::format("{}/", directory);

@@ -32,7 +32,7 @@ class WriteHistory {
   std::vector<std::string> RemoveDirectory(std::string_view directory);
 
  private:
-  // A key, and the wall time at the start of its write, with the stamp at its end.
+  // A key, and the cluster time at the start of its write, with the stamp at its end.
   using FileWrite = RecentMap<WriteMoment>::Entry;
 
   struct DirectoryWrites {

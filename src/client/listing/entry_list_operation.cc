@@ -87,6 +87,10 @@ void EntryListOperation::HandlePage(PageMerger& merger) {
     uint64_t& generation_sum = listing_.resets.stamp.generation_sum;
     if (options_.scope != ListScope::kOneEntry) generation_sum = 0;
     generation_sum = std::max(generation_sum, state_.view.GetGenerationSum());
+    for (Duration* time : {&listing_.loss_times.direct_time, &listing_.loss_times.nested_time,
+                           &listing_.resets.latest_time}) {
+      if (*time > 0s) *time += listing_.clock_spread.GetLag();
+    }
     return Finish(std::move(listing_));
   }
   // A member that has missed many deletes would end each page at its next outdated value.

@@ -34,8 +34,9 @@ struct ListEntry {
   // invalidates_leases, also kDeleted for a tombstone that is not known to be on a quorum.
   RecordKind kind = RecordKind::kValue;
   Version version;
-  ListedDetails details;  // Not for ListScope::kKeys.
-  MapStamp map_stamp;     // Only if the scope has losses.
+  ListedDetails details;   // Not for ListScope::kKeys.
+  MapStamp map_stamp;      // Only if the scope has losses.
+  Duration clock_lead{0};  // See ListReply::clock_leads.
 };
 
 struct Listing {
@@ -51,6 +52,7 @@ struct Listing {
   // each write that preceded one of those, as a snapshot would.
   bool is_settled = true;
   ResetSummary resets;
+  ClockSpread clock_spread;  // The times of a finished listing include its lag.
 };
 
 }  // namespace stripecache

@@ -10,6 +10,11 @@ namespace {
 
 bool IsRecord(const KeyReport& report) { return report.GetListedKey().version != Version(); }
 
+Duration GetClockLead(const KeyReport& report) {
+  const std::vector<Duration>& leads = report.reply->clock_leads;
+  return report.index < leads.size() ? leads[report.index] : 0s;
+}
+
 ListEntry MakeEntry(const KeyReport& report) {
   const ListedKey& listed = report.GetListedKey();
   ListEntry entry{listed.key, listed.is_value ? RecordKind::kValue : RecordKind::kDeleted,
@@ -20,6 +25,7 @@ ListEntry MakeEntry(const KeyReport& report) {
   }
   if (report.index < report.reply->map_stamps.size())
     entry.map_stamp = report.reply->map_stamps[report.index];
+  entry.clock_lead = GetClockLead(report);
   return entry;
 }
 
@@ -34,6 +40,7 @@ bool IsLoss(const KeyReport& report) {
 void PageMerger::AddReply(const ListReply& reply, Duration elapsed_time) {
   listing_.loss_times.RaiseTimes(reply.loss_times);
   listing_.resets.stamp.RaiseTo({.generation_sum = reply.generation_sum});
+  listing_.clock_spread.AddReply(reply.cluster_time, elapsed_time);
   if (reply.keys.empty()) return;
   if (reply.min_record_age < elapsed_time) listing_.is_settled = false;
   if (reply.has_more && (!last_key_ || reply.keys.back().key < *last_key_))
@@ -109,6 +116,11 @@ bool PageMerger::ResolveKey(std::span<const KeyReport> reports, const GroupRepor
   const KeyReport* decisive = newest != nullptr && !is_dropped ? newest : loss;
   if (decisive != nullptr) {
     ListEntry entry = MakeEntry(*decisive);
+    // A member that got a record of release 0.3.1 late underestimates the lead of its writer.
+    for (const KeyReport& report : reports) {
+      if (!entry.map_stamp.IsKnown() && report.GetListedKey().version == entry.version)
+        entry.clock_lead = std::max(entry.clock_lead, GetClockLead(report));
+    }
     // A tombstone that only some members have may never complete, and a get can then miss it.
     const bool is_partial_tombstone = request_.invalidates_leases && decisive == newest &&
                                       std::ranges::count_if(reports, [&](const KeyReport& report) {

@@ -155,10 +155,12 @@ Result<std::shared_ptr<const ClientLoop>> CallRunner::ChooseLoopForWaiting(LoopC
   return std::shared_ptr<const ClientLoop>(process->loops, &process->main_loop);
 }
 
-WallTime CallRunner::GetCorrectedWallTime() {
+Duration CallRunner::GetClusterTime() {
   const Result<const ProcessState*> process = GetProcessState();
-  const WallTime now = std::chrono::system_clock::now();
-  return process.IsOk() ? now - (*process)->main_loop.state->clock_skew.load() : now;
+  const Duration offset =
+      process.IsOk() ? (*process)->main_loop.state->cluster_time_offset.load() : 0s;
+  return offset != 0s ? std::chrono::steady_clock::now().time_since_epoch() + offset
+                      : std::chrono::system_clock::now().time_since_epoch();
 }
 
 MapStamp CallRunner::GetWriteStamp() {

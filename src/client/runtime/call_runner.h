@@ -86,8 +86,8 @@ class CallRunner {
   Result<std::shared_ptr<const ClientLoop>> ChooseLoopForWaiting(LoopChoice choice);
   std::map<std::string, uint64_t> GetCounters();
   ClientStatistics GetStatistics();
-  // Returns the creation time of a value that is set now.
-  WallTime GetCorrectedWallTime();
+  // See ClusterClock. Returns the wall time before the first write.
+  Duration GetClusterTime();
   // Returns that of a recent write, or zero before the first.
   MapStamp GetWriteStamp();
 

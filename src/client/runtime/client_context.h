@@ -71,8 +71,8 @@ struct ClientState {
   MapRefresher map_refresher;
   SeedVerifier seed_verifier;
   OutageMonitor outages;
-  // How far the wall clock was ahead of the nodes' at the last write. Any thread may read it.
-  std::atomic<Duration> clock_skew{0s};
+  // The cluster time minus the monotonic time at the last write, or 0. Any thread may read it.
+  std::atomic<Duration> cluster_time_offset{0s};
   // The MapStamp of the last write. Any thread may read them.
   std::atomic<MapRevision> write_revision{MapRevision()};
   std::atomic<uint64_t> write_generation_sum{0};

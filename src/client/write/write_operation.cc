@@ -7,6 +7,7 @@
 #include "client/recompute_cost.h"
 #include "placement/configuration.h"
 #include "protocol/background_notice.h"
+#include "protocol/cluster_clock.h"
 #include "protocol/record_checksum.h"
 
 namespace stripecache {
@@ -42,18 +43,28 @@ bool CanQuorumOmitHolders(const std::vector<StripeWriter::StoredChunk>& chunks,
   });
 }
 
-// Returns a lower bound of how far the client's clock is ahead of the median member's. The nodes
-// date the losses, so a value from that clock would seem newer than a loss that follows it.
+// Returns a lower bound of how far the client's clock is ahead of the median member's. Readers of
+// release 0.3.1 compare the creation time with losses, which that clock would hide.
 Duration EstimateClockSkew(WallTime request_time, const std::vector<ReserveReply>& replies) {
-  constexpr Duration kMaxIgnoredSkew = 100ms;
   std::vector<Duration> skews;
   for (const ReserveReply& reply : replies) {
     if (reply.wall_time <= 0s) continue;
     const Duration skew = request_time.time_since_epoch() - reply.wall_time;
-    if (skew > kMaxIgnoredSkew) skews.push_back(skew);
+    if (skew > kClockTolerance) skews.push_back(skew);
   }
   std::ranges::sort(skews, std::greater());
   return skews.size() > replies.size() / 2 ? skews[replies.size() / 2] : 0s;
+}
+
+// Returns the earliest one, because a write that is dated too late hides a loss. 0 if there is
+// none.
+Duration FindClusterTime(const std::vector<ReserveReply>& replies) {
+  Duration time{0};
+  for (const ReserveReply& reply : replies) {
+    if (reply.cluster_time > 0s && (time == 0s || reply.cluster_time < time))
+      time = reply.cluster_time;
+  }
+  return time;
 }
 
 // The view alone can lack a reset for any time, so the stamp is unknown with nodes of release
@@ -221,7 +232,7 @@ void WriteOperation::HandleReservation(const std::vector<ReserveReply>& replies,
     state_.hedge_policy.RecordReplyTime(reservation_->GetReplyTime());
     state_.uploads.RecordRoundTrip(reservation_->GetReplyTime(), was_link_idle_);
     const WallTime proposal_time{std::chrono::microseconds(record_.version.counter)};
-    state_.clock_skew = EstimateClockSkew(proposal_time, replies);
+    clock_skew_ = EstimateClockSkew(proposal_time, replies);
     Version highest_clock;
     uint64_t credit_bytes = UINT64_MAX;
     for (const ReserveReply& reply : replies) {
@@ -242,6 +253,13 @@ void WriteOperation::HandleReservation(const std::vector<ReserveReply>& replies,
     }
   }
   map_stamp_ = MakeWriteStamp(replies, state_.view.GetGenerationSum());
+  const TimePoint now = environment_.GetTime();
+  const WallTime wall_time = environment_.GetWallTime();
+  const ClockReading reading{FindClusterTime(replies), now - reserve_time_};
+  const Duration cluster_time = reading.time > 0s ? reading.EstimateTime(wall_time)
+                                                  : wall_time.time_since_epoch() - clock_skew_;
+  cluster_time_offset_ = cluster_time - now.time_since_epoch();
+  state_.cluster_time_offset = cluster_time_offset_;
   state_.write_revision = map_stamp_.revision;
   state_.write_generation_sum = map_stamp_.generation_sum;
   RecordProgress();
@@ -366,10 +384,12 @@ void WriteOperation::HandleUpload(const Status& status) {
   record_.stripe.checksum = writer_->ComputeObjectChecksum();
   record_.kind = RecordKind::kValue;
   record_.time_to_live = write_.options.time_to_live;
-  const WallTime creation_time = environment_.GetWallTime() - state_.clock_skew.load();
-  record_.extension = Serialize(RecordExtension{
-      creation_time.time_since_epoch(), EncodeRecomputeCost(write_.options.recompute_cost),
-      write_.options.content_type, uncompressed_bytes_, StripeIdKind::kChecksum, map_stamp_});
+  const Duration creation_time = environment_.GetWallTime().time_since_epoch() - clock_skew_;
+  const Duration cluster_time = environment_.GetTime().time_since_epoch() + cluster_time_offset_;
+  record_.extension = Serialize(
+      RecordExtension{creation_time, EncodeRecomputeCost(write_.options.recompute_cost),
+                      write_.options.content_type, uncompressed_bytes_, StripeIdKind::kChecksum,
+                      map_stamp_, IgnoreSmallDifference(creation_time - cluster_time)});
   const bool is_delayed = environment_.GetTime() - reserve_time_ >= kMaxUnconfirmedTime;
   const bool is_narrow =
       CanQuorumOmitHolders(writer_->ListStoredChunks(), *state_.view.GetConfiguration(group_));

@@ -91,6 +91,8 @@ class WriteOperation final : public Operation<Result<Version>> {
   GroupIndex group_ = 0;
   Record record_;
   MapStamp map_stamp_;
+  Duration clock_skew_{0};           // See EstimateClockSkew.
+  Duration cluster_time_offset_{0};  // From the monotonic clock.
   TimePoint reserve_time_;
   bool was_link_idle_ = false;  // At reserve_time_.
   bool is_version_reserved_ = false;

@@ -325,7 +325,8 @@ Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
                       request.precedes_commit && (is_lease_valid || request.lease_id == 0),
                       context_.environment.GetWallTime().time_since_epoch(),
                       upload_queue_.GrantCredit(request),
-                      context_.groups.GetMapStamp()};
+                      context_.groups.GetMapStamp(),
+                      context_.losses.GetClusterTime()};
 }
 
 Status DataService::CheckValueCommit(GroupIndex group, const std::string& key,

@@ -73,6 +73,8 @@ std::optional<KeyListing::Item> KeyListing::ReadItem(GroupIndex group, std::stri
     const RecordExtension extension = ParseRecordExtension(record.extension);
     item.details.creation_time = extension.creation_time;
     item.map_stamp = extension.map_stamp;
+    if (record.IsValue())
+      item.clock_lead = store_.GetLossTracker().GetClockLead(group, record.version, extension);
   }
   if (request_.invalidates_leases) {
     for (const ChunkInfo& chunk : store_.GetChunkStore().GetChunks(group, key))
@@ -166,10 +168,15 @@ ListGroupsReply KeyListing::TakeReply(TimePoint now) {
     listing.keys.push_back({key, item.version, item.details.kind == RecordKind::kValue});
     if (request_.scope != ListScope::kKeys) listing.details.push_back(item.details);
     if (HasLosses(request_.scope)) listing.map_stamps.push_back(item.map_stamp);
+    if (HasLosses(request_.scope) && item.clock_lead != 0s) {
+      listing.clock_leads.resize(items_.size());
+      listing.clock_leads[listing.keys.size() - 1] = item.clock_lead;
+    }
     listing.min_record_age =
         std::min(listing.min_record_age, now - store_.GetRecentWrites().GetWriteTimeBound(key));
   }
   if (HasLosses(request_.scope)) AddLossMarkers();
+  listing.cluster_time = store_.GetLossTracker().GetClusterTime();
   return std::move(reply_);
 }
 

@@ -38,6 +38,7 @@ class KeyListing {
     Version version;
     ListedDetails details;
     MapStamp map_stamp;
+    Duration clock_lead{0};
 
     void MarkPendingCommit(const Version& pending_version);
   };

@@ -140,7 +140,7 @@ void ListingService::ListGroup(KeyListing& listing, GroupIndex group, WorkBudget
   if (request.removes_losses) {
     // A merged marker, or one that is copied from a member that misses this request, outlives it.
     if (context_.store.GetLosses().GetMarkers().GetSizeBytes() > 0) {
-      const Duration now = context_.environment.GetWallTime().time_since_epoch();
+      const Duration now = context_.losses.GetLossTime();
       context_.losses.MergeLosses(group, {.prefix_deletes = {{request.prefix, now}}});
     }
     context_.losses.RecordPrefixDelete(request.prefix);

@@ -161,6 +161,19 @@ Duration LossMarkers::FindDeleteTime(std::string_view prefix) const {
   return latest_time;
 }
 
+void LossMarkers::ShiftTimes(Duration step) {
+  const auto shift_time = [step](Duration& time) {
+    if (time > 0s) time += step;
+  };
+  // In this order, a crash leaves no delete after a marker that followed it.
+  for (auto& [prefix, marker] : markers_) {
+    shift_time(marker.directory_time);
+    shift_time(marker.subtree_time);
+  }
+  for (auto& [prefix, time] : delete_times_) shift_time(time);
+  shift_time(latest_time_);
+}
+
 bool LossMarkers::IsDirectoryMarked(std::string_view key) const {
   return markers_.contains(EncodeDirectory(key));
 }

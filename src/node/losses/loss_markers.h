@@ -49,6 +49,8 @@ class LossMarkers {
   // Moves the markers of `copy` here, and adds its deletes. Their times are from different clocks,
   // so a delete of one side ends no loss that the other side reports.
   void TakeMarkers(LossMarkers& copy);
+  // Adds `step` to the time of each marker and delete.
+  void ShiftTimes(Duration step);
   bool IsDirectoryMarked(std::string_view key) const;
   // Removes about a quarter of the next 1,024 markers, by merging the older ones. A merged marker
   // crosses a boundary only after a pass over all markers has found no other way.

@@ -4,6 +4,7 @@
 
 #include "common/units.h"
 #include "node/store/inventory_writer.h"
+#include "protocol/cluster_clock.h"
 
 namespace stripecache {
 namespace {
@@ -84,18 +85,40 @@ GroupFailure LossTable::GetFailure(GroupIndex group) const {
   return static_cast<const GroupFailure&>(found->second);
 }
 
-void LossTable::RemoveReset(GroupIndex group) {
+void LossTable::RemoveGeneration(GroupIndex group) {
   if (const auto found = failures_.find(group); found != failures_.end()) failures_.erase(found);
+  if (const auto found = writer_leads_.find(group); found != writer_leads_.end())
+    writer_leads_.erase(found);
 }
 
 void LossTable::RemoveGroup(GroupIndex group) {
   RemoveKeys(group, "");
-  RemoveReset(group);
+  RemoveGeneration(group);
+}
+
+void LossTable::AddWriterClockLead(GroupIndex group, const WriterClockLead& lead) {
+  if (lead.lead <= kClockTolerance) return;
+  WriterClockLead& stored = writer_leads_.try_emplace(group, lead).first->second;
+  stored.lead = std::max(stored.lead, lead.lead);
+  stored.last_version = std::max(stored.last_version, lead.last_version);
+}
+
+WriterClockLead LossTable::GetWriterClockLead(GroupIndex group) const {
+  const auto found = writer_leads_.find(group);
+  if (found == writer_leads_.end()) return {};
+  return static_cast<const WriterClockLead&>(found->second);
+}
+
+void LossTable::ShiftTimes(Duration step) {
+  markers_.ShiftTimes(step);
+  for (auto& [group, failure] : failures_) failure.time += step;
 }
 
 LossPage LossTable::ReadPage(GroupIndex group, LossCursor cursor) const {
   const GroupFailure failure = GetFailure(group);
-  LossPage page{.reset_time = failure.time, .reset_revision = failure.revision};
+  LossPage page{.reset_time = failure.time,
+                .reset_revision = failure.revision,
+                .writer_clock_lead = GetWriterClockLead(group)};
   if (!cursor.is_at_markers && cursor.first_key.empty())
     page.prefix_deletes = markers_.ListPrefixDeletes();
   if (!cursor.is_at_markers) {
@@ -131,6 +154,12 @@ void LossTable::WriteInventory(const InventoryWriter& writer) const {
     writer.WriteValues(true, group, failure.revision.term_hash, failure.revision.number);
   });
   writer.WriteValues(false);
+  writer_leads_.VisitEntries([&](GroupIndex group, const WriterClockLead& lead) {
+    const Version& version = lead.last_version;
+    writer.WriteValues(true, group, version.generation, version.counter, version.writer_id,
+                       version.is_evicted, lead.lead);
+  });
+  writer.WriteValues(false);
 }
 
 bool LossTable::AdoptInventory(ByteReader& reader) {
@@ -151,6 +180,11 @@ bool LossTable::AdoptInventory(ByteReader& reader) {
     MapRevision revision;
     if (!reader.ReadFields(revision)) return false;
     AddReset(*group, {.revision = revision});
+  }
+  while (reader.ReadFields(group) && group) {
+    WriterClockLead lead;
+    if (!reader.ReadFields(lead)) return false;
+    AddWriterClockLead(*group, lead);
   }
   return true;
 }

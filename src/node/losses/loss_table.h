@@ -14,7 +14,7 @@
 namespace stripecache {
 
 // Listings use it to tell an incomplete dataset from a smaller one. It affects no get or write.
-// Keys that exceed the memory limit become LossMarkers. All times are wall clock readings. See
+// Keys that exceed the memory limit become LossMarkers. All times are cluster times. See
 // journal/dataset-losses.md.
 class LossTable {
  public:
@@ -25,7 +25,7 @@ class LossTable {
   static uint64_t GetLimitBytes(uint64_t chunk_bytes);
   uint64_t GetSizeBytes() const { return key_bytes_ + markers_.GetSizeBytes(); }
   size_t GetKeyCount() const { return keys_.size(); }
-  bool empty() const { return GetSizeBytes() == 0 && failures_.empty(); }
+  bool empty() const { return GetSizeBytes() == 0 && failures_.empty() && writer_leads_.empty(); }
   // Does a bounded amount of work, which exceeds what one AddKey makes necessary. Many
   // KeyBoundaries raise the limit.
   void ShrinkTowardLimit(uint64_t limit_bytes, Duration now);
@@ -48,9 +48,17 @@ class LossTable {
   void AddReset(GroupIndex group, const GroupFailure& failure);
   // The result is zero if no reset is known.
   GroupFailure GetFailure(GroupIndex group) const;
-  void RemoveReset(GroupIndex group);
-  // Removes the group's keys and its reset time.
+  // Removes the group's failure and its WriterClockLead.
+  void RemoveGeneration(GroupIndex group);
+  // Also removes the group's keys.
   void RemoveGroup(GroupIndex group);
+
+  // Raises each field of the group's lead.
+  void AddWriterClockLead(GroupIndex group, const WriterClockLead& lead);
+  // The result is zero if no writer's clock was ahead.
+  WriterClockLead GetWriterClockLead(GroupIndex group) const;
+  // Adds `step` to the time of each marker, prefix delete and failure.
+  void ShiftTimes(Duration step);
 
   LossPage ReadPage(GroupIndex group, LossCursor cursor) const;
 
@@ -76,6 +84,7 @@ class LossTable {
   GroupKey last_sampled_key_;
   LossMarkers markers_;
   CrashSafeMap<GroupIndex, GroupFailure> failures_;
+  CrashSafeMap<GroupIndex, WriterClockLead> writer_leads_;
 };
 
 }  // namespace stripecache

@@ -1,4 +1,4 @@
-// Keeps a node's LossTable current, and within its memory limit.
+// Keeps a node's LossTable current and within its memory limit, and has the clock that dates it.
 #pragma once
 
 #include <string_view>
@@ -6,6 +6,7 @@
 #include "net/environment.h"
 #include "node/losses/loss_table.h"
 #include "node/store/group_store_map.h"
+#include "protocol/cluster_clock.h"
 
 namespace stripecache {
 
@@ -18,11 +19,26 @@ class LossTracker {
         table_(&totals.directory_filter) {}
 
   const LossTable& GetTable() const { return table_; }
-  [[nodiscard]] bool AdoptInventory(ByteReader& reader) { return table_.AdoptInventory(reader); }
+  // Neither allocates nor locks.
+  void WriteInventory(const InventoryWriter& writer) const;
+  [[nodiscard]] bool AdoptInventory(ByteReader& reader);
   // See KeyBoundaries::SetSource.
   void SetBoundarySource(KeyBoundaries::Source source) {
     table_.GetMarkers().GetBoundaries().SetSource(std::move(source));
   }
+
+  // Returns 0 until the first SynchronizeClock of this process or a predecessor.
+  Duration GetClusterTime() const { return clock_.GetTime(environment_.GetTime()).value_or(0s); }
+  // The same, but the wall time instead of 0.
+  Duration GetLossTime() const;
+  // Follows the controller's `reading`. If the cluster time has stepped forward, moves all losses
+  // by that step and returns it, because other nodes may have dated earlier writes by the new time.
+  Duration SynchronizeClock(const ClockReading& reading);
+  // Call when a value is stored.
+  void RecordValue(GroupIndex group, const Record& record);
+  // Returns how far the creation time in `extension` may be ahead of the cluster time of its write.
+  Duration GetClockLead(GroupIndex group, const Version& version,
+                        const RecordExtension& extension) const;
 
   // Call before a tombstone of `kind` is dropped, so that a crash leaves the tombstone or the name.
   void RecordLoss(GroupIndex group, std::string_view key, RecordKind kind);
@@ -51,12 +67,11 @@ class LossTracker {
   void ShrinkTable();
 
  private:
-  Duration GetWallTime() const { return environment_.GetWallTime().time_since_epoch(); }
-
   Environment& environment_;
   const GroupStoreMap& groups_;
   const StoreTotals& totals_;
   LossTable table_;
+  ClusterClock clock_;
 };
 
 }  // namespace stripecache

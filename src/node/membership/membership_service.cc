@@ -100,7 +100,8 @@ SelfReport MembershipService::BuildReport() const {
           .saved_feature_level = configurations_.GetDurableState().GetFeatureLevel(),
           .accepts_map_deltas = true,
           .needs_direct_map_update = forwarder_.NeedsDirectUpdate(),
-          .repair_bytes_per_second = GetRepairRate(options)};
+          .repair_bytes_per_second = GetRepairRate(options),
+          .cluster_time = context_.losses.GetClusterTime()};
 }
 
 const Address& MembershipService::GetControllerAddress() const {
@@ -157,7 +158,8 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply, TimePoint re
   }
   const MapRevision revision = MakeMapRevision(reply.map_version.term, reply.map_version.revision);
   context_.groups.SetMapRevision(revision);
-  configurations_.GetResetLosses().RecordHeartbeatReply(reply.wall_time, revision);
+  configurations_.GetResetLosses().RecordHeartbeatReply(
+      {reply.cluster_time, context_.environment.GetTime() - request_time}, revision);
   forwarder_.HandleHeartbeatReply(reply);
   if (reply.map_update) {
     RETURN_IF_ERROR(ApplyMapUpdate(*std::move(reply.map_update), reply.map_version));

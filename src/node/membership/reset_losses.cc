@@ -25,27 +25,24 @@ ResetLosses::ResetLosses(NodeContext& context) : context_(context) {
       });
 }
 
-void ResetLosses::RecordHeartbeatReply(Duration wall_time, MapRevision revision) {
+void ResetLosses::RecordHeartbeatReply(const ClockReading& reading, MapRevision revision) {
   revision_ = revision;
-  clock_lag_ =
-      std::max<Duration>(wall_time - context_.environment.GetWallTime().time_since_epoch(), 0s);
-}
-
-Duration ResetLosses::GetWallTime() const {
-  return context_.environment.GetWallTime().time_since_epoch() + clock_lag_;
+  if (const Duration step = context_.losses.SynchronizeClock(reading); step > 0s) {
+    for (auto& [address, process] : latest_processes_) process.join_time += step;
+  }
 }
 
 void ResetLosses::RecordNode(const Member& member) {
   Process& process = latest_processes_[member.address];
   if (process.incarnation != member.incarnation) {
-    process = {member.incarnation, GetWallTime(), revision_};
+    process = {member.incarnation, context_.losses.GetLossTime(), revision_};
   } else if (process.revision.term_hash != revision_.term_hash) {
     process.revision = revision_;
   }
 }
 
 GroupFailure ResetLosses::FindFailure(const MemberSet& members) const {
-  const Duration now = GetWallTime();
+  const Duration now = context_.losses.GetLossTime();
   std::vector<Duration> exit_times;
   std::vector<MapRevision> exit_revisions;
   for (const Slot& slot : members.slots) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "node/node_context.h"
+#include "protocol/cluster_clock.h"
 #include "protocol/loss_messages.h"
 
 namespace stripecache {
@@ -18,9 +19,8 @@ class ResetLosses {
  public:
   explicit ResetLosses(NodeContext& context);
 
-  // Call it before the map update of each heartbeat reply. A reset that is dated too early hides
-  // its losses, so the later of the two clocks dates it.
-  void RecordHeartbeatReply(Duration wall_time, MapRevision revision);
+  // Call it before the map update of each heartbeat reply. Synchronizes the LossTracker's clock.
+  void RecordHeartbeatReply(const ClockReading& reading, MapRevision revision);
   // Call it for each node of a map update.
   void RecordNode(const Member& member);
   // Requires IsResetFounder. Call it before the table has `configuration`.
@@ -31,18 +31,16 @@ class ResetLosses {
 
   struct Process {
     IncarnationId incarnation{};
-    Duration join_time{0};  // When this node learned of it, since the Unix epoch.
+    Duration join_time{0};  // When this node learned of it, in cluster time.
     MapRevision revision;   // The first one of the latest term in which this node has seen it.
   };
 
-  Duration GetWallTime() const;
   // Returns a moment after which `members` had no quorum, because S of them had been restarted.
   GroupFailure FindFailure(const MemberSet& members) const;
   void SendPage(const Receiver& receiver, const LossCursor& cursor);
   void SchedulePage(const Receiver& receiver, Duration delay, const LossCursor& cursor);
 
   NodeContext& context_;
-  Duration clock_lag_{0};  // Behind the controller.
   MapRevision revision_;
   std::map<Address, Process> latest_processes_;
   std::map<Receiver, Handle> pending_pages_;  // Each is a call or a timer.

@@ -152,7 +152,7 @@ void ObjectStore::WriteInventory(const InventoryWriter& writer) const {
     store.WriteInventory(writer);
   });
   writer.WriteValues(false);
-  GetLosses().WriteInventory(writer);
+  losses_.WriteInventory(writer);
 }
 
 bool ObjectStore::MatchesChecksums(const VoterChecksums& expected) const {

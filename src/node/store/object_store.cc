@@ -126,6 +126,7 @@ Status ObjectStore::MergeRecord(GroupIndex group, std::string_view key, const Re
     header.history.access_tick = ConvertToTick(chunks_.GetTurnovers());
     if (previous) header.history.read_count = previous->header.history.read_count;
     header.access_time_seconds = GetTimeSeconds();
+    losses_.RecordValue(group, record);
   }
   const bool is_new = !previous;
   const EntryHeader previous_header = previous ? previous->header : EntryHeader();
