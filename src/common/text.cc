@@ -31,9 +31,22 @@ Character DecodeFirstCharacter(std::string_view text) {
   return {size, code_point};
 }
 
+// The general categories Cc, Cf, Zl and Zp of Unicode 15. A format character (Cf) is invisible, or
+// reorders the text around it.
 bool IsControlCharacter(uint32_t code_point) {
-  const bool is_line_separator = code_point == 0x2028 || code_point == 0x2029;
-  return code_point < 0x20 || (code_point >= 0x7f && code_point < 0xa0) || is_line_separator;
+  struct Range {
+    uint32_t first = 0;
+    uint32_t last = 0;
+  };
+  static constexpr auto kRanges = std::to_array<Range>(
+      {{0x0, 0x1f},        {0x7f, 0x9f},       {0xad, 0xad},       {0x600, 0x605},
+       {0x61c, 0x61c},     {0x6dd, 0x6dd},     {0x70f, 0x70f},     {0x890, 0x891},
+       {0x8e2, 0x8e2},     {0x180e, 0x180e},   {0x200b, 0x200f},   {0x2028, 0x202e},
+       {0x2060, 0x2064},   {0x2066, 0x206f},   {0xfeff, 0xfeff},   {0xfff9, 0xfffb},
+       {0x110bd, 0x110bd}, {0x110cd, 0x110cd}, {0x13430, 0x1343f}, {0x1bca0, 0x1bca3},
+       {0x1d173, 0x1d17a}, {0xe0001, 0xe0001}, {0xe0020, 0xe007f}});
+  const auto* range = std::ranges::lower_bound(kRanges, code_point, {}, &Range::last);
+  return range != kRanges.end() && range->first <= code_point;
 }
 
 }  // namespace

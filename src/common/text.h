@@ -17,7 +17,8 @@ std::string_view ParseSettingValue(std::string_view text);
 bool IsValidUtf8(std::string_view text);
 
 // Returns one line of valid UTF-8 that is safe for a terminal or a log. A backslash becomes \\, and
-// each byte of a control character or of invalid UTF-8 becomes \xNN. Distinct inputs stay distinct.
+// each byte of a control or format character or of invalid UTF-8 becomes \xNN. Distinct inputs stay
+// distinct.
 std::string EscapeText(std::string_view text);
 
 // Returns `text` escaped and in single quotes, for a message. Truncates it after 200 bytes.

@@ -16,6 +16,18 @@ TEST(TextTest, EscapesControlCharactersAndBackslashes) {
   EXPECT_EQ(EscapeText("\xc2\x9b"), R"(\xc2\x9b)");
 }
 
+TEST(TextTest, EscapesBidirectionalControlsAndOtherFormatCharacters) {
+  // NOLINTBEGIN(misc-misleading-bidirectional)
+  EXPECT_EQ(EscapeText("a\u202etxt.exe"), R"(a\xe2\x80\xaetxt.exe)");
+  for (const char* text : {"\u00ad", "\u061c", "\u200b", "\u200f", "\u2028", "\u202a", "\u2066",
+                           "\u2069", "\ufeff", "\U000e0041"}) {
+    EXPECT_EQ(EscapeText(text).size(), 4 * std::string_view(text).size()) << EscapeText(text);
+  }
+  // NOLINTEND(misc-misleading-bidirectional)
+  for (const char* text : {"\u00ac", "\u05d0", "\u0627", "\u2010", "\u2027", "\u202f", "\u2070"})
+    EXPECT_EQ(EscapeText(text), text);
+}
+
 TEST(TextTest, RejectsTruncatedOverlongSurrogateAndOutOfRangeSequences) {
   for (const char* text :
        {"\xff", "\x80", "\xe8\xa1", "\xc0\xaf", "\xed\xa0\x80", "\xf4\x90\x80\x80"}) {
