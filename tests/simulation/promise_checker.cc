@@ -234,6 +234,17 @@ auto PromiseChecker::ListWrites() const -> std::map<std::string, std::vector<Ver
   return writes;
 }
 
+bool PromiseChecker::HasResetAfterSet(const std::string& key, Duration end_time) const {
+  const auto calls = calls_by_key_.find(key);
+  return calls != calls_by_key_.end() &&
+         std::ranges::any_of(calls->second, [&](const ObservedCall& observed) {
+           return observed.call.type == CallType::kSet &&
+                  groups_.GetResetTime(cluster_.GetGroup(key), /*generation=*/0,
+                                       observed.call.start_time,
+                                       /*requires_cause=*/false) <= end_time;
+         });
+}
+
 Duration PromiseChecker::GetEarliestLossTime(const std::string& key, const RecordedCall& set,
                                              const Version& version,
                                              ToleratedMiss tolerated) const {

@@ -50,6 +50,8 @@ class PromiseChecker {
 
   // Returns the writes that have sent a commit, by key. Each loss counts, with or without a cause.
   std::map<std::string, std::vector<VersionedWrite>> ListWrites() const;
+  // Whether the key's group was reset between the start of one of its sets and `end_time`.
+  bool HasResetAfterSet(const std::string& key, Duration end_time) const;
 
   // Keeps the first report. `kind` is one word, by which a run of many seeds counts its failures.
   void ReportViolation(std::string_view kind, std::string_view description);

@@ -58,7 +58,11 @@ void RandomLister::CheckListings() {
   for (const RecordedListing& recorded : listings_) {
     Status status = CheckOrder(recorded);
     for (const ListEntry& entry : recorded.listing.entries) {
-      if (!writes_by_key.contains(entry.key)) status = {StatusCode::kCorrupt, "has " + entry.key};
+      if (writes_by_key.contains(entry.key)) continue;
+      // At a reset, a member with only a chunk cannot tell whether the dead ones had the commit.
+      if (entry.kind != RecordKind::kLost ||
+          !checker_.HasResetAfterSet(entry.key, recorded.end_time))
+        status = {StatusCode::kCorrupt, "has " + entry.key};
     }
     for (const auto& [key, writes] : writes_by_key) {
       if (status.IsOk()) status = CheckKey(recorded, key, writes);
