@@ -5,6 +5,7 @@
 
 #include "common/varint.h"
 #include "placement/configuration.h"
+#include "placement/configuration_list_view.h"
 
 namespace stripecache {
 namespace {
@@ -33,8 +34,15 @@ struct TableBuilder {
   }
 };
 
-void WriteConfigurations(const std::vector<GroupConfiguration>& configurations,
-                         ByteWriter& writer) {
+ConfigurationListView ViewConfigurations(const std::vector<GroupConfiguration>& configurations) {
+  ConfigurationListView view;
+  view.configurations.reserve(configurations.size());
+  for (const GroupConfiguration& configuration : configurations)
+    view.configurations.push_back(&configuration);
+  return view;
+}
+
+void WriteConfigurations(const ConfigurationListView& view, ByteWriter& writer) {
   TableBuilder<Member> members;
   TableBuilder<Epoch> epochs;
   ByteWriter body;
@@ -45,7 +53,8 @@ void WriteConfigurations(const std::vector<GroupConfiguration>& configurations,
       body.WriteFields(members.InternValue(slot.member), epochs.InternValue(slot.join_epoch));
     }
   };
-  for (const GroupConfiguration& configuration : configurations) {
+  for (const GroupConfiguration* entry : view.configurations) {
+    const GroupConfiguration& configuration = *entry;
     body.WriteFields(Varint{configuration.group}, epochs.InternValue(configuration.epoch),
                      configuration.generation, configuration.next.has_value(),
                      Varint{configuration.chunk_sources.size()});
@@ -152,7 +161,11 @@ std::string_view GetNodeStateName(NodeState state) {
 }
 
 void ConfigurationList::WriteTo(ByteWriter& writer) const {
-  WriteConfigurations(configurations, writer);
+  WriteConfigurations(ViewConfigurations(configurations), writer);
+}
+
+void ConfigurationListView::WriteTo(ByteWriter& writer) const {
+  WriteConfigurations(*this, writer);
 }
 
 bool ConfigurationList::ReadFrom(ByteReader& reader) {
@@ -172,7 +185,7 @@ bool ConfigurationList::ReadFrom(ByteReader& reader) {
 std::string EncodeClusterMap(const ClusterMap& map) {
   ByteWriter writer;
   writer.WriteFields(map.parameters, map.controllers, map.nodes);
-  WriteConfigurations(map.groups, writer);
+  WriteConfigurations(ViewConfigurations(map.groups), writer);
   writer.WriteFields(map.feature_level);
   return writer.TakeBytes();
 }

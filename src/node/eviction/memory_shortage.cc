@@ -5,8 +5,8 @@
 namespace stripecache {
 
 NodeState GetNodeState(const GroupTable& groups, const Member& member) {
-  const auto node = std::ranges::find(groups.GetNodes(), member, &NodeInfo::member);
-  return node == groups.GetNodes().end() ? NodeState::kDead : node->state;
+  const NodeInfo* node = groups.FindNode(member);
+  return node == nullptr ? NodeState::kDead : node->state;
 }
 
 bool IsNodeRemoved(const GroupTable& groups, const Member& node) {
@@ -14,7 +14,8 @@ bool IsNodeRemoved(const GroupTable& groups, const Member& node) {
 }
 
 bool MayNodeReturn(const GroupTable& groups, const Member& node) {
-  return !IsNodeRemoved(groups, node) &&
+  if (IsNodeRemoved(groups, node)) return false;
+  return groups.FindNode(node) != nullptr ||
          absl::c_any_of(groups.GetNodes(), [&](const NodeInfo& listed) {
            return listed.member.address == node.address;
          });

@@ -7,6 +7,7 @@
 #include "node/membership/node_state_store.h"
 #include "node/node_options.h"
 #include "placement/configuration.h"
+#include "placement/configuration_list_view.h"
 #include "protocol/state_envelope.h"
 
 namespace stripecache {
@@ -21,11 +22,12 @@ constexpr Duration kSaveRetryDelay = 1s;
 
 }  // namespace
 
-struct DurableState::Contents {
+template <typename List>
+struct DurableState::BasicContents {
   uint64_t promised_term = 0;
   FeatureLevel feature_level = FeatureLevel::kLevel1;
   std::vector<Incarnation> incarnations;
-  ConfigurationList groups;
+  List groups;
   std::vector<AcceptedReset> accepted_resets;
 
   STRIPECACHE_FIELDS(promised_term, feature_level, incarnations, groups, accepted_resets)
@@ -172,8 +174,9 @@ void DurableState::ScheduleSave(Duration delay) {
 }
 
 std::string DurableState::EncodeContents() const {
-  Contents contents{promised_term_, GetFeatureLevel(), incarnations_};
-  for (const auto& entry : configurations_) contents.groups.configurations.push_back(*entry.second);
+  BasicContents<ConfigurationListView> contents{promised_term_, GetFeatureLevel(), incarnations_};
+  for (const auto& entry : configurations_)
+    contents.groups.configurations.push_back(entry.second.get());
   for (const auto& entry : accepted_resets_) contents.accepted_resets.push_back(entry.second);
   return kEnvelope.EncodeState(contents);
 }

@@ -63,7 +63,9 @@ class DurableState {
 
     STRIPECACHE_FIELDS(id, cluster_id)
   };
-  struct Contents;
+  template <typename List>
+  struct BasicContents;
+  using Contents = BasicContents<ConfigurationList>;
   struct PendingReply {
     uint64_t revision = 0;
     std::function<void()> send_reply;

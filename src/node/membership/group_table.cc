@@ -95,7 +95,29 @@ void GroupTable::SuspendGroups() {
   }
 }
 
-void GroupTable::UpdateNode(NodeInfo node) { stripecache::UpdateNode(nodes_, std::move(node)); }
+const NodeInfo* GroupTable::FindNode(const Member& member) const {
+  if (node_indexes_.empty()) {
+    node_indexes_.reserve(nodes_.size());
+    for (const NodeInfo& node : nodes_)
+      node_indexes_.emplace_back(node.member.incarnation, node_indexes_.size());
+    std::ranges::sort(node_indexes_);
+  }
+  auto entry = std::ranges::lower_bound(node_indexes_, std::pair(member.incarnation, uint32_t{0}));
+  for (; entry != node_indexes_.end() && entry->first == member.incarnation; ++entry) {
+    if (nodes_[entry->second].member == member) return &nodes_[entry->second];
+  }
+  return nullptr;
+}
+
+void GroupTable::SetNodes(std::vector<NodeInfo> nodes) {
+  nodes_ = std::move(nodes);
+  node_indexes_.clear();
+}
+
+void GroupTable::UpdateNode(NodeInfo node) {
+  stripecache::UpdateNode(nodes_, std::move(node));
+  node_indexes_.clear();
+}
 
 void GroupTable::InstallConfiguration(GroupConfiguration configuration, bool has_state) {
   const GroupIndex index = configuration.group;

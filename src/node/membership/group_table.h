@@ -34,6 +34,8 @@ class GroupTable {
   MapStamp GetMapStamp() const { return map_stamp_; }
   // Sorted by node_id. The states lag the controller's by up to one heartbeat interval.
   const std::vector<NodeInfo>& GetNodes() const { return nodes_; }
+  // Returns the entry of GetNodes that has `member`, or null.
+  const NodeInfo* FindNode(const Member& member) const;
   // The groups in which the node is a voter, but admits no request. See ResumptionCheck.
   const absl::btree_set<GroupIndex>& GetSuspendedGroups() const { return suspended_groups_; }
   // From the last heartbeat reply. Any later change of a held group clears are_slots_permanent.
@@ -97,7 +99,7 @@ class GroupTable {
   void SuspendGroups();
   void EndSuspension(GroupIndex group) { suspended_groups_.erase(group); }
   void SetCapacityState(CapacityState state) { capacity_ = std::move(state); }
-  void SetNodes(std::vector<NodeInfo> nodes) { nodes_ = std::move(nodes); }
+  void SetNodes(std::vector<NodeInfo> nodes);
   // Adds `node`, or replaces the entry that has its node_id.
   void UpdateNode(NodeInfo node);
   // Replaces the group's configuration. A member is kVoter if `has_state`, and else kJoining.
@@ -127,6 +129,8 @@ class GroupTable {
   ClusterParameters parameters_;
   FeatureLevel feature_level_ = FeatureLevel::kLevel1;
   std::vector<NodeInfo> nodes_;
+  // Indexes of nodes_, sorted by incarnation. FindNode builds them after a change.
+  mutable std::vector<std::pair<IncarnationId, uint32_t>> node_indexes_;
   CapacityState capacity_;
   MapStamp map_stamp_;
   std::vector<Group> groups_;
