@@ -370,6 +370,9 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
     return registry_.GetNode(member.incarnation).HasReported();
   };
   const bool have_all_reported = absl::c_all_of(proposal.members, has_reported);
+  const auto awaits_replacement = [&](const Member& member) {
+    return !IsReachable(member) && !registry_.NeedsReplacement(member.incarnation);
+  };
   const auto admit_change = [&](const SlotChange& change) {
     if (driver.IsBound()) return false;
     if (change.added &&
@@ -392,6 +395,10 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
         transfer_counts[change.added->incarnation]++ == 0) {
       return true;
     }
+    // A move would leave another position without its chunk, just before the replacements.
+    if (change.reason == ChangeReason::kRebalance &&
+        absl::c_any_of(proposal.members, awaits_replacement))
+      return false;
     // Other changes move chunks, which a group does for one slot at a time.
     return is_idle &&
            !(change.added &&

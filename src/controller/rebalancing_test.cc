@@ -40,6 +40,18 @@ TEST_F(RebalancingTest, NodeReceivesAnEighthOfItsSlotsAtATime) {
   EXPECT_EQ(GetNodeStatus(node).slot_count, 2);
 }
 
+TEST_F(RebalancingTest, MovesNoSlotOfAGroupWhoseMemberAwaitsItsReplacement) {
+  FormCluster(16);
+  nodes[0].process->Pause();
+  network.RunFor(1s);
+  AddNode();
+  network.RunFor(6s);
+  EXPECT_EQ(network.GetCounter("controller.change_proposed"), 0);
+  nodes[0].process->Resume();
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_GT(GetNodeStatus(nodes.back()).slot_count, 0);
+}
+
 TEST_F(RebalancingTest, ManyDrainingNodesGiveUpFewSlotsAtATime) {
   FormCluster(64, 64);
   DropRequests<ReleaseSourcesNotice>();
