@@ -24,6 +24,21 @@ const NodeInfo* FindDistributor(std::span<const NodeInfo> nodes, const std::stri
   return nullptr;
 }
 
+// Returns a node that has the map of `term`, or null. Each new node gets another one, because
+// encoding a whole map delays gets for milliseconds.
+const NodeInfo* FindFirstMapSource(const SelfReport& report, uint64_t term,
+                                   const NodeRegistry& registry) {
+  std::vector<const NodeInfo*> sources;
+  for (const RegisteredNode& node : registry.GetNodes()) {
+    if (node.info.state <= NodeState::kJoining && !node.relay &&
+        node.last_report.accepts_map_deltas && node.last_report.map_version.term == term) {
+      sources.push_back(&node.info);
+    }
+  }
+  if (sources.empty()) return nullptr;
+  return sources[static_cast<uint64_t>(report.node.member.incarnation) % sources.size()];
+}
+
 }  // namespace
 
 HeartbeatReply BuildMapReply(const SelfReport& report, const MapPublisher& publisher,
@@ -37,9 +52,16 @@ HeartbeatReply BuildMapReply(const SelfReport& report, const MapPublisher& publi
   // A stopping or resuming node acts on the map that belongs to its reply.
   const bool can_follow = report.accepts_map_deltas && !report.needs_direct_map_update &&
                           !report.is_stopping && !report.has_suspended_groups &&
-                          report.feature_level == map.feature_level;
-  if (distributor != nullptr && !reply.is_map_distributor && can_follow &&
-      publisher.CountChanges(report.map_version) > options.max_direct_map_change_count) {
+                          !reply.is_map_distributor;
+  // A node with inherited chunks needs the latest map, to tell which of them it may drop.
+  if (report.cluster_id == ClusterId{} && !report.has_inherited_chunks &&
+      map.nodes.size() > options.map_block_size) {
+    distributor = FindFirstMapSource(report, reply.map_version.term, registry);
+  } else if (report.feature_level != map.feature_level ||
+             publisher.CountChanges(report.map_version) <= options.max_direct_map_change_count) {
+    distributor = nullptr;
+  }
+  if (distributor != nullptr && can_follow) {
     reply.map_distributor = distributor->member.address;
   } else {
     reply.map_update = publisher.BuildUpdate(report.map_version);

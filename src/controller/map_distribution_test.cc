@@ -75,6 +75,47 @@ TEST_F(MapDistributionTest, StepsOfManyChangesShareTheirMessages) {
   ExpectCurrentMaps();
 }
 
+TEST_F(MapDistributionTest, NewNodesGetTheirFirstMapFromOtherNodes) {
+  FormCluster(32, 16);
+  size_t whole_map_count = 0;
+  GrowCluster(48, [&](const SentMessage& message) {
+    if (message.IsReplyTo<HeartbeatRequest>() && !message.is_error) {
+      const HeartbeatReply reply = *Deserialize<HeartbeatReply>(message.body);
+      whole_map_count +=
+          reply.map_update && reply.map_update->has_all_nodes && !reply.is_map_distributor;
+    }
+    return false;
+  });
+  EXPECT_EQ(whole_map_count, 0);
+  ExpectCurrentMaps();
+  EXPECT_EQ(nodes.back().GetTable().GetFeatureLevel(), kMaxFeatureLevel);
+}
+
+TEST_F(MapDistributionTest, FirstMapHasNoUnpublishedConfiguration) {
+  FormCluster(16);
+  const ClusterMap map = FetchMap();
+  GroupConfiguration amended = map.groups[3];
+  amended.epoch = {3, nodes[0].node->GetMembership().GetConfigurations().GetPromisedTerm(), 1};
+  ASSERT_TRUE(SendConfiguration(nodes[0], amended).IsOk());
+  const auto updates =
+      client.CallAndWait(nodes[0].GetMember().address, GetForwardedUpdatesRequest{}).reply;
+  ASSERT_EQ(updates.size(), 1);
+  EXPECT_EQ(Deserialize<MapUpdate>(updates[0].encoded_update)->groups.configurations, map.groups);
+}
+
+TEST_F(MapDistributionTest, NodeGetsTheUpdatesThatItsDistributorHasDiscarded) {
+  FormCluster(32, 16);
+  AddNode();
+  // Its id is the last, so it is no distributor.
+  SimulatedProcess& follower = *nodes[9].process;
+  follower.Pause();
+  network.RunFor(6s);
+  follower.Resume();
+  ASSERT_TRUE(WaitUntilStable());
+  network.RunFor(4s);
+  ExpectCurrentMaps();
+}
+
 TEST_F(MapDistributionTest, NodesGetTheMapIfNoDistributorAnswers) {
   FormCluster(32, 16);
   size_t dropped_count = 0;

@@ -61,7 +61,8 @@ struct ForwardedUpdate {
   STRIPECACHE_FIELDS(base, version, encoded_update)
 };
 
-// Node to its distributor: returns the recent updates that end after `known`, oldest first.
+// Node to its distributor: returns the recent updates that end after `known`, oldest first. For the
+// default `known`, any node returns its whole published map as one update, if it has that.
 struct GetForwardedUpdatesRequest {
   static constexpr uint16_t kType = 220;
   static constexpr Role kRole = Role::kNode;

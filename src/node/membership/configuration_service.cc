@@ -74,14 +74,32 @@ Status ConfigurationService::ApplyMapUpdate(MapUpdate update, const MapVersion& 
     }
   }
   committed_.GetValue() ? CommitNodes(*committed_.GetValue()) : CommitAllState();
+  published_configurations_.resize(table_.GetParameters().group_count);
   for (GroupConfiguration& configuration : update.groups.configurations) {
-    const GroupEpoch published{configuration.group, configuration.epoch};
-    if (!table_.HasGroup(published.group)) continue;
-    InstallConfiguration(std::move(configuration));
-    HasNewerEpoch(published) ? map_changes_.RecordUnpublishedGroup(published.group)
-                             : map_changes_.RecordGroup(published.group);
+    const GroupIndex group = configuration.group;
+    if (!table_.HasGroup(group)) continue;
+    if (HasNewerEpoch({group, configuration.epoch})) {
+      map_changes_.RecordUnpublishedGroup(group);
+      published_configurations_[group] =
+          std::make_shared<GroupConfiguration>(std::move(configuration));
+    } else {
+      InstallConfiguration(std::move(configuration));
+      map_changes_.RecordGroup(group);
+      published_configurations_[group] = table_.ShareConfiguration(group);
+    }
   }
   return {};
+}
+
+std::optional<MapUpdate> ConfigurationService::BuildPublishedMap() const {
+  if (published_configurations_.empty()) return std::nullopt;
+  MapUpdate update{table_.GetParameters(), controllers_, /*has_all_nodes=*/true, table_.GetNodes()};
+  update.groups.configurations.reserve(published_configurations_.size());
+  for (const auto& configuration : published_configurations_) {
+    if (!configuration) return std::nullopt;
+    update.groups.configurations.push_back(*configuration);
+  }
+  return update;
 }
 
 Status ConfigurationService::ValidateTermHeader(const TermHeader& header) const {

@@ -46,6 +46,10 @@ class ConfigurationService {
   Status ApplyMapUpdate(MapUpdate update, const MapVersion& base = {},
                         const MapVersion& version = {});
 
+  // Returns the whole map as the controller had it at the version of the last ApplyMapUpdate, so
+  // without the unpublished configurations. Returns nothing until the process has had a whole map.
+  std::optional<MapUpdate> BuildPublishedMap() const;
+
   const InheritedGroups& GetInheritedGroups() const { return inherited_; }
   // Call at most one of these, directly after construction.
   ResetLosses& GetResetLosses() { return reset_losses_; }
@@ -125,6 +129,8 @@ class ConfigurationService {
   std::map<GroupIndex, Fetch> fetches_;
   std::vector<Address> controllers_;
   MapChangeIndex map_changes_;
+  // By group: the configuration in the latest MapUpdate. Most are shared with the table.
+  std::vector<std::shared_ptr<const GroupConfiguration>> published_configurations_;
   std::string encoded_map_;  // Empty if the table has changed since the last GetMapRequest.
 };
 

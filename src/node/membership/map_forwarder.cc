@@ -5,16 +5,28 @@
 namespace stripecache {
 
 MapForwarder::MapForwarder(NodeContext& context, const MapVersion& version,
-                           UpdateCallback apply_update)
-    : context_(context), version_(version), apply_update_(std::move(apply_update)) {
+                           UpdateCallback apply_update, MapBuilder build_map)
+    : context_(context),
+      version_(version),
+      apply_update_(std::move(apply_update)),
+      build_map_(std::move(build_map)) {
   context.dispatcher.RegisterHandler<GetForwardedUpdatesRequest>(
       [this](const GetForwardedUpdatesRequest& request, const auto& responder) {
-        std::vector<ForwardedUpdate> updates;
-        for (const std::optional<ForwardedUpdate>& update : recent_updates_) {
-          if (update && update->version > request.known) updates.insert(updates.begin(), *update);
-        }
-        responder.SendReply(updates);
+        responder.SendReply(ListUpdates(request.known));
       });
+}
+
+std::vector<ForwardedUpdate> MapForwarder::ListUpdates(const MapVersion& known) const {
+  std::vector<ForwardedUpdate> updates;
+  if (known == MapVersion()) {
+    if (const std::optional<MapUpdate> map = build_map_())
+      updates.push_back({known, version_, Serialize(*map)});
+    return updates;
+  }
+  for (const std::optional<ForwardedUpdate>& update : recent_updates_) {
+    if (update && update->version > known) updates.insert(updates.begin(), *update);
+  }
+  return updates;
 }
 
 void MapForwarder::HandleHeartbeatReply(const HeartbeatReply& reply) {
@@ -29,19 +41,20 @@ void MapForwarder::HandleHeartbeatReply(const HeartbeatReply& reply) {
   if (!reply.map_distributor) return;
   call_ =
       StartCall(context_.environment, *reply.map_distributor, GetForwardedUpdatesRequest{version_},
-                std::bind_front(&MapForwarder::HandleUpdates, this));
+                std::bind_front(&MapForwarder::HandleUpdates, this, reply.feature_level));
 }
 
-void MapForwarder::HandleUpdates(const Response<GetForwardedUpdatesRequest>& response) {
-  has_failed_ = !response.status.IsOk();
+void MapForwarder::HandleUpdates(FeatureLevel level,
+                                 const Response<GetForwardedUpdatesRequest>& response) {
+  has_failed_ = !response.status.IsOk() || (version_ == MapVersion() && response.reply.empty());
   if (has_failed_) return;
   for (const auto& [base, version, encoded_update] : response.reply) {
     // The node's version must not exceed that of its last reply, which says whether it is draining.
-    if (version.term != version_.term || version <= version_ || version > announced_versions_[0])
-      continue;
+    const MapVersion& announced = announced_versions_[0];
+    if (version.term != announced.term || version <= version_ || version > announced) continue;
     Result<MapUpdate> update = Deserialize<MapUpdate>(encoded_update);
-    has_failed_ =
-        base > version_ || !update.IsOk() || !apply_update_(*std::move(update), version).IsOk();
+    has_failed_ = base > version_ || !update.IsOk() ||
+                  !apply_update_(*std::move(update), version, level).IsOk();
     if (has_failed_) return;
     context_.environment.CountEvent("membership.map_update_forwarded");
   }

@@ -162,9 +162,8 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply, TimePoint re
       {reply.cluster_time, context_.environment.GetTime() - request_time}, revision);
   forwarder_.HandleHeartbeatReply(reply);
   if (reply.map_update) {
-    RETURN_IF_ERROR(ApplyMapUpdate(*std::move(reply.map_update), reply.map_version));
-    configurations_.GetDurableState().RecordFeatureLevel(reply.feature_level);
-    context_.groups.SetFeatureLevel(reply.feature_level);
+    RETURN_IF_ERROR(
+        ApplyMapUpdate(*std::move(reply.map_update), reply.map_version, reply.feature_level));
   }
   context_.groups.SetCapacityState(reply.capacity);
   usage_.HandleHeartbeatReply(reply.usage, reply.wall_time);
@@ -176,12 +175,24 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply, TimePoint re
   return {};
 }
 
-Status MembershipService::ApplyMapUpdate(MapUpdate update, const MapVersion& version) {
+Status MembershipService::ApplyMapUpdate(MapUpdate update, const MapVersion& version,
+                                         FeatureLevel level) {
   if (version.term < configurations_.GetPromisedTerm())
     return {StatusCode::kConflict, "another controller has a higher term"};
   RETURN_IF_ERROR(configurations_.ApplyMapUpdate(std::move(update), map_version_, version));
   map_version_ = version;
   peers_.UpdatePeers();
+  configurations_.GetDurableState().RecordFeatureLevel(level);
+  context_.groups.SetFeatureLevel(level);
+  return {};
+}
+
+Status MembershipService::ApplyForwardedUpdate(MapUpdate update, const MapVersion& version,
+                                               FeatureLevel level) {
+  const bool had_map = context_.groups.HasMap();
+  RETURN_IF_ERROR(ApplyMapUpdate(std::move(update), version, level));
+  // The controller assigns no slot until it knows that the node has the map.
+  if (!had_map) ScheduleHeartbeat(0s);
   return {};
 }
 

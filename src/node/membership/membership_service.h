@@ -73,7 +73,8 @@ class MembershipService {
   void HandleHeartbeatResponse(bool is_relayed, bool had_map, TimePoint request_time,
                                Response<HeartbeatRequest> response);
   Status ApplyHeartbeatReply(HeartbeatReply reply, TimePoint request_time);
-  Status ApplyMapUpdate(MapUpdate update, const MapVersion& version);
+  Status ApplyMapUpdate(MapUpdate update, const MapVersion& version, FeatureLevel level);
+  Status ApplyForwardedUpdate(MapUpdate update, const MapVersion& version, FeatureLevel level);
   void FinishHeartbeat(const Status& status);
 
   NodeContext& context_;
@@ -81,8 +82,9 @@ class MembershipService {
   const std::function<bool()> is_repair_stalled_;
   ConfigurationService configurations_;
   MapVersion map_version_;
-  MapForwarder forwarder_{context_, map_version_,
-                          std::bind_front(&MembershipService::ApplyMapUpdate, this)};
+  MapForwarder forwarder_{
+      context_, map_version_, std::bind_front(&MembershipService::ApplyForwardedUpdate, this),
+      std::bind_front(&ConfigurationService::BuildPublishedMap, &configurations_)};
   PeerMonitor peers_{context_};
   RelayService relay_service_{context_};
   ResumptionCheck resumption_check_{context_};
