@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
-TEST_PROGRAMS = ["simulation_test", "client_test"]
+TEST_PROGRAMS = ["simulation_test", "client_test", "controller_test", "placement_test"]
 
 
 class Mutation(NamedTuple):
@@ -604,13 +604,13 @@ MUTATIONS = [
     Mutation(
         "allowance-is-never-spent",
         "src/node/eviction/repair_allowance.cc",
-        "PredictGrowth(start_time), GetDecodedBytes()",
+        "PredictGrowth(start_time), decoded_bytes",
         "PredictGrowth(start_time), 0",
     ),
     Mutation(
         "allowance-without-cold-memory",
         "src/node/eviction/repair_allowance.cc",
-        "|| cold_memory_.IsColdMemoryExhausted()",
+        "|| cold_memory_.IsColdMemoryExhausted(decoded_bytes > 0)",
         "",
     ),
     Mutation(
@@ -794,6 +794,42 @@ MUTATIONS = [
         "src/client/host_cache/shared_value.cc",
         "Claim::IsLive(expiry_time, context_.environment.GetTime())",
         "expiry_time != TimePoint()",
+    ),
+    Mutation(
+        "delta-applies-to-any-base",
+        "src/placement/configuration_delta.cc",
+        "if (base.epoch != delta.base_epoch) return std::nullopt;",
+        "",
+    ),
+    Mutation(
+        "delta-without-chunk-sources",
+        "src/placement/configuration_delta.cc",
+        "delta.chunk_sources = configuration.chunk_sources;",
+        "",
+    ),
+    Mutation(
+        "forwarded-update-skips-versions",
+        "src/node/membership/map_forwarder.cc",
+        "base > version_ || !update.IsOk()",
+        "!update.IsOk()",
+    ),
+    Mutation(
+        "first-map-has-unpublished-configurations",
+        "src/node/membership/configuration_service.cc",
+        "push_back(*configuration);",
+        "push_back(table_.CopyConfiguration(configuration->group));",
+    ),
+    Mutation(
+        "client-update-omits-unpublished-groups",
+        "src/node/membership/configuration_service.cc",
+        "encoded_map_.clear(); map_changes_.RecordUnpublishedGroup(group);",
+        "encoded_map_.clear();",
+    ),
+    Mutation(
+        "batched-epoch-is-never-published",
+        "src/controller/cluster_driver.cc",
+        "&& drivers_[group].IsIdle() && drivers_[group].IsPublishable())",
+        "&& drivers_[group].IsIdle())",
     ),
 ]
 
