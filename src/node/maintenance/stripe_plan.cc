@@ -22,6 +22,19 @@ bool DependsOnZone(const Stripe& stripe, std::span<const Holding> holdings) {
   return false;
 }
 
+// Of an index that a voter has, only the surviving copy remains.
+bool DependsOnZoneWithoutDuplicates(const Stripe& stripe, std::span<const Holding> holdings,
+                                    const StripePlan& plan) {
+  absl::InlinedVector<Holding, kMaxSlotCount + 2> surviving_holdings;
+  for (size_t position = 0; position < holdings.size(); ++position) {
+    const int index = holdings[position].index;
+    if (index == kNoChunk) continue;
+    if (!plan.indexes_on_voters[index] || plan.surviving_positions[index] == position)
+      surviving_holdings.push_back(holdings[position]);
+  }
+  return DependsOnZone(stripe, surviving_holdings);
+}
+
 }  // namespace
 
 StripePlan PlanStripe(const Stripe& stripe, std::span<const Holding> holdings,
@@ -53,7 +66,8 @@ StripePlan PlanStripe(const Stripe& stripe, std::span<const Holding> holdings,
 
   // The chunks of an unreadable stripe still move, since its other holders may return.
   const bool can_decode = plan.reachable_indexes.count() >= stripe.data_chunk_count;
-  plan.depends_on_zone = zone_chunk_limit > 0 && can_decode && DependsOnZone(stripe, holdings);
+  plan.depends_on_zone =
+      zone_chunk_limit > 0 && can_decode && DependsOnZoneWithoutDuplicates(stripe, holdings, plan);
   std::bitset<kMaxSlotCount> is_assigned;
   std::bitset<kMaxChunkCount> placed_indexes = plan.indexes_on_voters;
   const auto assign_if_free = [&](size_t position, int index, bool requires_room) {
@@ -126,6 +140,9 @@ StripePlan PlanStripe(const Stripe& stripe, std::span<const Holding> holdings,
     if (plan.depends_on_zone || keeps_zone_limit(index, index))
       assign_if_free(index, index, /*requires_room=*/true);
   }
+  // Duplicates without which the stripe would depend on a zone stay until its moves have ended.
+  if (plan.depends_on_zone && !plan.restores.empty() && !DependsOnZone(stripe, holdings))
+    plan.duplicate_positions.clear();
   return plan;
 }
 

@@ -43,7 +43,7 @@ struct StripePlan {
   absl::InlinedVector<Restore, 4> restores;
   absl::InlinedVector<size_t, 4> duplicate_positions;
   std::array<uint8_t, kMaxChunkCount> surviving_positions{};  // For each of indexes_on_voters.
-  // With zones: the stripe is readable, but would not be without one of them.
+  // With zones: the stripe is readable, but without its duplicates it needs one of the zones.
   bool depends_on_zone = false;
 };
 

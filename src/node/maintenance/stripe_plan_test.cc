@@ -51,6 +51,32 @@ TEST(StripePlanTest, RandomLayoutsConvergeWithoutLosingAnIndex) {
   }
 }
 
+// A set put chunks 0 and 1 on spares in each other's zones. Repair rebuilt chunk 1 in position
+// during an outage of zone 0, which has now returned.
+TEST(StripePlanTest, DuplicateThatHidesAZoneDependenceStaysUntilTheMoveHasEnded) {
+  constexpr size_t kZoneChunkLimit = 3;
+  const Stripe stripe{.data_chunk_count = 6, .parity_chunk_count = 3};
+  std::vector<Holding> holdings(15);
+  for (int position = 0; position < std::ssize(holdings); ++position) {
+    holdings[position].zone = static_cast<ZoneIndex>(position % 3);
+    if (position < stripe.GetChunkCount()) holdings[position].index = position;
+  }
+  holdings[0].index = kNoChunk;
+  holdings[9].index = 1;
+  holdings[10].index = 0;
+
+  StripePlan plan = PlanStripe(stripe, holdings, kZoneChunkLimit);
+  EXPECT_TRUE(plan.depends_on_zone);
+  EXPECT_TRUE(plan.duplicate_positions.empty());
+  ASSERT_EQ(plan.restores.size(), 1);
+  ASSERT_EQ(plan.restores[0].position, 0);
+
+  holdings[0].index = 0;
+  plan = PlanStripe(stripe, holdings, kZoneChunkLimit);
+  EXPECT_FALSE(plan.depends_on_zone);
+  EXPECT_EQ(plan.duplicate_positions, (decltype(plan.duplicate_positions){9, 10}));
+}
+
 TEST(StripePlanTest, ChunkOfFullMemberGoesToSpareWithRoomAndStaysThere) {
   const Stripe stripe{.data_chunk_count = 1, .parity_chunk_count = 1};
   std::vector<Holding> holdings = {{.index = 0}, {.has_room = false}, {.has_room = false}, {}};
