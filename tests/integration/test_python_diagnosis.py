@@ -100,12 +100,11 @@ def test_deadline_of_the_file_system_is_no_missing_file(start_cluster):
 def test_deadline_covers_all_reads_of_columns(shared_cluster, monkeypatch):
     frame = pd.DataFrame({"a": range(100_000), "b": range(100_000)})
     stripecache.Client(shared_cluster.address, timeout=60).set_object("columns", frame)
-    cache = stripecache.Client(shared_cluster.address, timeout=60, deadline=3600)
+    cache = stripecache.Client(shared_cluster.address, timeout=60, deadline=time.monotonic())
     assert cache.get_object("columns", columns=["b"]).equals(frame[["b"]])
 
-    # As if earlier reads of the same call had used up the deadline.
-    monotonic_ns = time.monotonic_ns
-    monkeypatch.setattr(time, "monotonic_ns", lambda: monotonic_ns() - 3601 * 10**9)
+    # As if the call had started at boot, and its earlier reads had used up the deadline.
+    monkeypatch.setattr(time, "monotonic_ns", lambda: 0)
     with pytest.raises(stripecache.UnavailableError, match="deadline"):
         cache.get_object("columns", columns=["b"])
     assert cache.stat("columns")
