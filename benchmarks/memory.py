@@ -39,11 +39,14 @@ def read_process_bytes(pid: int, file_name: str, field: str) -> int:
 
 
 def read_physical_bytes(pid: int) -> int:
-    """Returns the resident size with each partly mapped huge page in full. Requires root."""
+    """Returns the resident size with each anonymous huge page in full. Requires root.
+
+    The unmapped part of a huge page of a file, such as the program, is reclaimable page cache.
+    """
     page_bytes = mmap.PAGESIZE
     huge_page_frames = 2 * MIB // page_bytes
     present_bit, frame_mask, transparent_huge_page_bit = 1 << 63, (1 << 55) - 1, 1 << 22
-    compound_tail_bit = 1 << 16
+    anonymous_bit, compound_tail_bit = 1 << 12, 1 << 16
     frames: set[int] = set()
     with Path(f"/proc/{pid}/pagemap").open("rb") as page_map:
         for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
@@ -58,8 +61,19 @@ def read_physical_bytes(pid: int) -> int:
             is_huge_page = flags[0] & transparent_huge_page_bit and all(
                 flag & compound_tail_bit for flag in flags[1:]
             )
-            frame_count += huge_page_frames if is_huge_page else count
+            frame_count += huge_page_frames if is_huge_page and flags[0] & anonymous_bit else count
     return frame_count * page_bytes
+
+
+def sample_physical_bytes(pid: int) -> int:
+    """Pauses the process, because a page that moves during the scan would count twice."""
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        while "State:\tT" not in Path(f"/proc/{pid}/status").read_text():
+            time.sleep(0.001)
+        return read_physical_bytes(pid)
+    finally:
+        os.kill(pid, signal.SIGCONT)
 
 
 def apply_requests(address: str, requests: list[Request], thread_count: int = 1) -> Counter[str]:
@@ -210,7 +224,7 @@ def measure_single_gets(cluster: MeasuredCluster) -> Figures:
                 process = multiprocessing.Process(target=get_and_exit, args=(key,))
                 process.start()
                 process.join()
-            peak_bytes = max(peak_bytes, *map(read_physical_bytes, cluster.pids))
+            peak_bytes = max(peak_bytes, *map(sample_physical_bytes, cluster.pids))
     return {"highest_physical_share_of_limit": peak_bytes / cluster.memory_bytes}
 
 
