@@ -64,6 +64,60 @@ above is what stands in the way. For 12 TB on 200 nodes, reading every object on
 24 full simulated nodes under writes had moved all slots 8 minutes after `enable-zones`. Of the about 880 stripes of 13 chunks, 194 were left after 30 minutes and 78 after 50, because eviction samples and
 so keeps some old objects. Re-encoding them would need a writer on the nodes, and a new record for the same version. It is not built; `status` counts them.
 
+## Four and five zones, and conversion, on real processes
+
+These ran at `2680b97e` on a machine with a load of 60 to 290 on 32 cores, once each, so their latencies mean nothing and are omitted.
+
+`benchmarks/zones.py isolate kill --zones Z --nodes 40 --logical-mb 300 --rate 600 --seconds 27`: in each of the four runs, all 16,393 gets hit and all 1,994 sets were saved, and so did those with a second zone killed.
+
+| zones | until another zone may fail: after a heal | after an empty restart |
+| --- | --- | --- |
+| 4 | 18 s | 13 s |
+| 5 | 0.4 s, because the sets of the outage keep the limit with k = 9 | 7 s |
+
+`fault_check zone --nodes 40 --racks 20 --copy-time 30s --fill 100 --calls 0 --rate 300 --duration 30s` found no failed call, stale answer or unexplained miss in any run. Four runs failed its rule for evictions:
+
+| nodes | fault | result |
+| --- | --- | --- |
+| 128 MB, `--groups 200` (80 for each node, as in the standard conditions) | 4 zones, 5 zones | Both pass. |
+| 64 MB, 1,024 groups (400 for each node) | 4 zones, 5 zones, with `--kill` | Both pass. |
+| the same | 3, 4, 5 zones | 1, 51 and 20 of about 12,000 objects were evicted for `process_memory`. |
+| the same, without zones | `outage --failed-racks 5` | 20 were, so zones are not the cause. |
+
+Such a node's [heap reserve](heap-reserve.md) is 2 MiB, and it is in five times as many groups as a node of the standard conditions. What grew was not profiled.
+
+`enable-zones` on a full cluster under load, with values of 1 to 64 MB, was part of the [upgrade check](release-0.4.0.md#upgrade), and caused no miss or error:
+
+| zones, nodes | until `status --wait` returned | objects that then depended on a zone |
+| --- | --- | --- |
+| 3, 18 (two runs) | 43 s, 101 s | 198 of 480; 187 of 583 |
+| 4, 16 | 45 s | 156 of 526 |
+| 5, 20 | 26 s | none |
+
+The script that had shown the problem pauses racks and zones of 90 nodes in 9 racks, and gets 2,000 objects. Unchanged, it gives no node a zone. A copy added `--zone`:
+
+| paused | hits without `--zone` | with it |
+| --- | --- | --- |
+| one rack | 2,000, and then 1,997 at a load of 200, with three gets beyond their timeout of 2 s | 2,000 |
+| two racks in different zones, which is more than the cluster survives | 1,467 | 1,922 |
+| one zone | 420, and 30 of 300 sets were refused | 2,000, and all sets were saved |
+| after each resumption | 2,000 | 2,000 |
+
+## A duplicate hid a dependence
+
+`test_no_call_fails_while_one_zone_after_another_is_lost[isolate]` failed in 2 of about 75 runs on a busy machine: one or two old objects missed as `lost` in the second outage. They were intact afterwards.
+The client's survey showed 2 chunks in the zone that had returned, and 3 in the third, which leaves 4 in the lost one. This sequence produces that layout:
+
+1. A set finds two members slow, and puts their chunks on spares in each other's zones. Each zone has 3.
+2. While zone 0 is away, repair rebuilds its spare's chunk in position, in zone 1, which then has 4.
+3. After the heal, the old copy in zone 0 makes the stripe look independent. `status` says so, and the coordinator sees no reason for an early round.
+4. The round frees that copy as a duplicate. The stripe depends on zone 1 until the other chunk has moved.
+
+A survey now judges a stripe without its duplicates, and a duplicate that the stripe needs stays until the planned moves have ended. The order in which copies survive is unchanged, since two coordinators rely on it.
+With longer outages, the simulator had shown the false report in 4 of 1,000 seeds. It showed none in 600 afterwards.
+
+I first blamed the reuse of the last survey. That is [another defect](bugs/zone-tolerance-after-short-outage.md), but it concerns only objects that are set during the outage.
+
 ## Wrong guesses
 
 - I expected a fixed N for each zone count. One node in a fourth zone would then have had a slot in every group. The policy compares the usable memory of each N and limit.

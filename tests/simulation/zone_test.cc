@@ -1,6 +1,7 @@
 // Outages, replacements and changes of zones, with the default timeouts.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "node/membership/membership_service.h"
 #include "placement/configuration.h"
@@ -69,6 +70,21 @@ class ZoneTest : public PopulatedClusterFixture {
         ->record.stripe;
   }
 
+  // Asks the coordinators, as `status` does when all nodes answer.
+  bool IsZoneToleranceReported() {
+    RedundancySummary total;
+    for (GroupIndex group = 0; group < cluster->GetOptions().parameters.group_count; ++group) {
+      const GroupConfiguration configuration = cluster->GetLatestConfiguration(group);
+      const auto response =
+          client->process.CallAndWait(GetCoordinatorOrder(configuration)[0].address,
+                                      GetRedundancyRequest{{{group, configuration.epoch}}});
+      if (!response.status.IsOk()) return false;
+      total.Add(response.reply);
+    }
+    return total.degraded_object_count == 0 && total.zone_dependent_object_count == 0 &&
+           total.unsurveyed_group_count == 0;
+  }
+
   void ExpectZoneTolerance() {
     ExpectConvergence();
     EXPECT_THAT(ListZoneDependentKeys(*cluster), IsEmpty());
@@ -116,6 +132,26 @@ TEST_F(ZoneTest, SparesOfPausedMembersKeepTheZoneLimit) {
     }
     EXPECT_EQ(GetStripe(kObjectCount - 1).data_chunk_count, std::min<size_t>(6, 8 - paused_count));
   }
+}
+
+using ZoneKnownIssueTest = ZoneTest;
+
+// See journal/bugs/zone-tolerance-after-short-outage.md.
+TEST_F(ZoneKnownIssueTest, ToleranceIsNotReportedBeforeTheSetsOfAShortOutageHaveMoved) {
+  StartZones(3, 15);
+  bool is_report_wrong = false;
+  for (size_t index = 0; index < kObjectCount && !is_report_wrong; ++index) {
+    GetNetwork().RunFor(40s);
+    ASSERT_THAT(ListZoneDependentKeys(*cluster), IsEmpty());
+    IsolateZone(*cluster, 0);
+    WriteObject(index, "outage");
+    HealZone(*cluster, 0);
+    GetNetwork().RunFor(1s);
+    is_report_wrong = IsZoneToleranceReported() && !ListZoneDependentKeys(*cluster).empty();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_report_wrong), "is_report_wrong");
+  GetNetwork().RunFor(15s);
+  EXPECT_THAT(ListZoneDependentKeys(*cluster), IsEmpty());
 }
 
 TEST_F(ZoneTest, OutageGivesEachStripeOneSpareChunk) {
