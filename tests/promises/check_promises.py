@@ -1,4 +1,4 @@
-"""Records real clients while nodes fail, and checks the record. See docs/testing.md."""
+"""Records real clients while nodes fail, and checks the record. See docs/internals/testing.md."""
 
 import argparse
 import json
