@@ -53,3 +53,9 @@ its own get was about to leave one idle. It now waits for that, and gets of 8 Mi
 
 The same report had gets fail with 20 MB of free address space. A sweep in steps of 3 MiB showed failures below 44 MiB with the cache and without it, in either order: a new buffer needs
 [32 MiB to spare](../docs/internals/client-runtime.md), and a get succeeds only if the pool happens to have its buffers.
+
+## Limits below 64
+
+Calls could keep 32 sockets busy at any limit, so a program with 13 open files and a limit of 48 could not open another. Sockets now stay within half of any limit, and fall to a quarter near it.
+
+**Wrong guess:** that this suffices. With four writing threads, the process still reached 47 descriptors, since each concurrent send by reference takes three for its pipe. Under a limit below 128, sends now copy.

@@ -39,6 +39,32 @@ def test_process_parks_connections_and_keeps_its_own_descriptors(shared_cluster)
     subprocess.run(command, check=True, timeout=300)
 
 
+SMALL_LIMIT_PROGRAM = """
+import os, resource, sys, stripecache
+from concurrent.futures import ThreadPoolExecutor
+
+resource.setrlimit(resource.RLIMIT_NOFILE, (48, 48))
+files = [open(os.devnull) for _ in range(10)]
+cache = stripecache.Client(sys.argv[1], 120)
+def check_round_trip(index):
+    value = os.urandom(1 << 20)
+    cache.set(f"limited/{index}", value)
+    assert cache.get(f"limited/{index}") == value
+
+with ThreadPoolExecutor(4) as executor:
+    futures = [executor.submit(check_round_trip, index) for index in range(40)]
+    while not futures[-1].done():
+        open(os.devnull).close()
+    for future in futures:
+        future.result()
+"""
+
+
+def test_calls_leave_descriptors_to_a_program_with_a_small_limit(shared_cluster):
+    command = [sys.executable, "-c", SMALL_LIMIT_PROGRAM, shared_cluster.address]
+    subprocess.run(command, check=True, timeout=300)
+
+
 def test_named_token_keeps_its_prefixes_on_connections_with_a_pre_shared_key(teams):
     sales = stripecache.Client(**teams.get_client_options("sales"), tls="required")
     sales.set("sales/report", b"value")

@@ -122,6 +122,11 @@ TEST_F(ParkedConnectionTest, CallsReuseTheirConnections) {
   PollUntil({server.get()}, [&] { return server->GetConnectionCount() == 0; });
 }
 
+TEST_F(ParkedConnectionTest, CallsBeyondASmallLimitWait) {
+  CallEachAddress(5);
+  EXPECT_GT(GetCounter(*client, "net.connection_wait"), 0);
+}
+
 TEST_F(ParkedConnectionTest, IdleLoopKeepsOnlyHalfOfItsDescriptorLimit) {
   CallEachAddress(20);
   const uint64_t previous_count = GetCounter(*client, "net.connection_unparked");

@@ -9,14 +9,22 @@
 namespace stripecache {
 namespace {
 
-// One operation can have a call to every old and new member of a group, whatever the limit.
+// One operation can have a call to every old and new member of a group.
 constexpr size_t kMinBusySocketCount = 32;
 
 }  // namespace
 
+// A small limit on descriptors leaves the host program too few unless some of those calls wait.
+ConnectionLimit::ConnectionLimit(size_t max_socket_count, bool can_park)
+    : max_socket_count_(max_socket_count),
+      min_busy_socket_count_(can_park
+                                 ? std::clamp<size_t>(max_socket_count / 2, 1, kMinBusySocketCount)
+                                 : kMinBusySocketCount),
+      can_park_(can_park) {}
+
 bool ConnectionLimit::AdmitSocket() {
   const std::lock_guard lock(mutex_);
-  return sockets_.size() < std::max(allowed_socket_count_, kMinBusySocketCount) ||
+  return sockets_.size() < std::max(allowed_socket_count_, min_busy_socket_count_) ||
          EvictIdleSocketLocked();
 }
 
@@ -42,7 +50,7 @@ void ConnectionLimit::AdaptLimit(int new_descriptor) {
   const bool is_near_descriptor_limit = new_descriptor >= sysconf(_SC_OPEN_MAX) / 4 * 3;
   allowed_socket_count_ =
       std::min(max_socket_count_, is_near_descriptor_limit
-                                      ? std::max(sockets_.size() / 8 * 7, kMinBusySocketCount)
+                                      ? std::max(sockets_.size() / 8 * 7, min_busy_socket_count_)
                                       : allowed_socket_count_ + 1);
 }
 

@@ -21,8 +21,7 @@ class PolledSocket;
 class ConnectionLimit {
  public:
   // An evicted socket is parked if `can_park` and the store has room, and otherwise closed.
-  ConnectionLimit(size_t max_socket_count, bool can_park)
-      : max_socket_count_(max_socket_count), can_park_(can_park) {}
+  ConnectionLimit(size_t max_socket_count, bool can_park);
 
   // Evicts the least recently used idle socket. Returns false if none is idle.
   bool EvictIdleSocket();
@@ -45,6 +44,7 @@ class ConnectionLimit {
   bool EvictIdleSocketLocked();
 
   const size_t max_socket_count_;
+  const size_t min_busy_socket_count_;  // Whatever allowed_socket_count_ is.
   const bool can_park_;
   DescriptorStore store_;
   std::atomic<bool> has_excess_sockets_ = false;

@@ -1,6 +1,7 @@
 #include "net/connection/zero_copy.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <array>
 #include <atomic>
@@ -19,6 +20,8 @@ namespace {
 // The default limit of a user is 64 MiB.
 constexpr int kPipeBytes = 512 * kKiB;
 constexpr size_t kMaxIdlePipeCount = 2;
+// Each concurrent send takes three descriptors, which a lower limit must leave to the host program.
+constexpr int kMinDescriptorLimit = 128;
 
 std::atomic<bool> is_pipe_signal_ignored = false;
 
@@ -37,13 +40,14 @@ struct Pipe {
 // each connection.
 class PipePool {
  public:
-  // Returns null if the process is out of descriptors or the user is out of pipe buffers.
+  // Returns null if the process has few descriptors or the user is out of pipe buffers.
   std::unique_ptr<Pipe> TakePipe() {
     if (const std::lock_guard lock(mutex_); !pipes_.empty()) {
       std::unique_ptr<Pipe> pipe = std::move(pipes_.back());
       pipes_.pop_back();
       return pipe;
     }
+    if (sysconf(_SC_OPEN_MAX) < kMinDescriptorLimit) return nullptr;
     std::array<int, 2> ends{};
     if (pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return nullptr;
     auto pipe = std::make_unique<Pipe>(ends);

@@ -22,8 +22,8 @@ size_t GetDefaultMaxConnectionCount();
 // progress are never closed: beyond 32 of them, further calls wait. A child process must not use
 // its parent's instance.
 std::shared_ptr<ConnectionLimit> CreateConnectionLimit(size_t max_connection_count);
-// The same, but a limit only on descriptors. Beyond half of it, idle connections are parked in a
-// DescriptorStore, where they stay open.
+// The same, but a limit only on descriptors, which calls never exceed. Beyond half of it, idle
+// connections are parked in a DescriptorStore, where they stay open.
 std::shared_ptr<ConnectionLimit> CreateDescriptorLimit(size_t max_descriptor_count);
 
 struct EventLoopOptions {
