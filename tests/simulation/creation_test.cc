@@ -1,4 +1,6 @@
 // Creations of one key that race with each other, and with sets.
+#include <gtest/gtest-spi.h>
+
 #include "client/lease/create_operation.h"
 #include "simulation/random_client.h"
 #include "simulation/scripted_test_fixture.h"
@@ -225,6 +227,23 @@ TEST_F(CreationTest, FencedSetDoesNotSucceedAfterACreation) {
   EXPECT_EQ(CreateValue("created"), "created");
   ResumeClient(*client);
   EXPECT_EQ(FinishWrite(write), StatusCode::kOutcomeUnknown);
+}
+
+using CreationKnownIssueTest = CreationTest;
+
+TEST_F(CreationKnownIssueTest, DelayedSetSucceedsAfterADeleteAndACreation) {
+  StartWithoutValue(kLongFenceDelay);
+  AddRule<CommitRequest>(kHold);
+  WriteOperation& write = StartWrite("set");
+  PauseAfterHeldMessages(*client);
+  ASSERT_TRUE(cluster->RunOperation<WriteOperation>(AddClient(), Write{.key = kKey}).IsOk());
+  ASSERT_EQ(CreateValue("created"), "created");
+  ResumeClient(*client);
+  // The set could precede the delete, but the members know only that it precedes a creation.
+  const StatusCode code = FinishWrite(write);
+  EXPECT_EQ(GetValue(), "created");
+  EXPECT_TRUE(code == StatusCode::kOk || code == StatusCode::kOutcomeUnknown);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kOk), "code");
 }
 
 // The keys of the simulator's scenarios are rarely absent. The fixture checks the history.

@@ -1,5 +1,7 @@
 // Many processes that each set a partition at once, in a full cache. See journal/write-bursts.md.
 
+#include <gtest/gtest-spi.h>
+
 #include <list>
 
 #include "simulation/full_cache_fixture.h"
@@ -139,6 +141,19 @@ TEST_F(WriteBurstTest, SteadyWritesDisplaceNoLargeValueInUse) {
   }
   ASSERT_GT(CountEvictions(), 0);
   EXPECT_EQ(CountMisses(used), 0);
+}
+
+using WriteBurstKnownIssueTest = WriteBurstTest;
+
+TEST_F(WriteBurstKnownIssueTest, BurstOutlivesValuesThatWereReadRepeatedly) {
+  StartCluster(0);
+  const Burst used{"used/", 8 * kChunkBytes, 0.6};
+  WriteSerially(used);
+  UseValues(used);
+  const Burst burst{"burst/", 8 * kChunkBytes, 0.5};
+  RunBurst(burst);
+  const size_t miss_count = CountMisses(burst);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(miss_count, 0), "miss_count");
 }
 
 TEST_F(WriteBurstTest, QuotaKeepsAStageAndTheValuesInUse) {

@@ -1,5 +1,7 @@
 #include "client/host_cache/cached_read_operation.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "client/client_test_fixture.h"
 #include "client/write/value_compressor.h"
 #include "simulation/simulated_host_memory.h"
@@ -318,6 +320,23 @@ TEST_P(SharedTransferTest, OnlyRepeatedLargeRangesCacheTheValue) {
 }
 
 // Just above a multiple of k blocks, the last block of the last data chunk is only padding.
+using HostCacheKnownIssueTest = HostCacheTest;
+
+TEST_F(HostCacheKnownIssueTest, FirstFetcherThatWaitsForACoreKeepsItsClaim) {
+  const std::string value = StoreKey(kKey);
+  SimulatedClient& second = AddProcess();
+  StartGet(process_);
+  StartGet(second);
+  network_.RunFor(10ms);
+  process_.process.Pause();
+  network_.RunFor(2 * kClaimDuration);
+  process_.process.Resume();
+  for (const Get& get : gets_) EXPECT_EQ(FinishGet(get, value), "hit");
+  // A takeover requests the blocks in flight again.
+  const uint64_t takeover_count = GetCounter("takeover");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(takeover_count, 0), "takeover_count");
+}
+
 TEST_F(HostCacheTest, FollowersFinishForSizesAroundEveryBoundary) {
   for (const int data_chunk_count : {2, 4, 7, 10}) {
     SimulatedClient& writer = AddWarmClient({.data_chunk_count = data_chunk_count});
