@@ -47,6 +47,10 @@ Every error is on the safe side, and none occurs with right clocks.
 | The cluster time is D ahead of a writer of release 0.3.1 | for its files from within D after a reset or such a marker |
 | A writer of release 0.3.1 was D ahead | the same, for the earlier unstamped files of that group |
 
+An independent check ran real processes with clocks that were off by an hour or a year, or stepped at random. None of 6,000 datasets with losses read short; before, about 150 of 200 did in four of its 15 scenarios.
+It also confirmed the first row: after a step of two hours, 70 of 70 intact datasets under an older marker raised, and none had before.
+Moving only the losses since a node's last heartbeat would avoid that. It would hide a loss if the controller's earlier time was behind that of nodes that it could not reach, so it was not built.
+
 Heartbeats, their replies, replies to reservations and records in messages have 8 more bytes.
 
 ## What remains

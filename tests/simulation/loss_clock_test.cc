@@ -14,9 +14,8 @@ class LossClockTest : public PopulatedClusterFixture {
   static constexpr size_t kNodeCount = 7;
 
   void WriteFile(const std::string& key) {
-    ASSERT_TRUE(
-        cluster->RunOperation<WriteOperation>(*client, Write{.key = key, .value = Segments()})
-            .IsOk());
+    Write write{key, Segments(1, AsBytes("rows"))};
+    ASSERT_TRUE(cluster->RunOperation<WriteOperation>(*client, std::move(write)).IsOk());
     GetNetwork().RunFor(1s);
   }
   // Stores the record of release 0.3.1, which has only the time of the writer's clock.
