@@ -7,7 +7,7 @@ import signal
 import sys
 import time
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
@@ -198,6 +198,7 @@ def run_processes(
     processes_per_host: int,
     threads_per_process: int,
     signals: Sequence[ScheduledSignal] = (),
+    on_start: Callable[[float], object] | None = None,
 ) -> LoadResult:
     """A call that names a process beyond `processes_per_host` adds that process."""
     context = multiprocessing.get_context("fork")
@@ -225,6 +226,8 @@ def run_processes(
     origin = time.monotonic() + START_DELAY_SECONDS
     for pipe in pipes.values():
         pipe.send(origin)
+    if on_start:
+        on_start(origin)
     send_signals(signals, origin, {key: process.pid or 0 for key, process in processes.items()})
     for item in signals:
         if item.number == signal.SIGKILL and not item.pid:
@@ -263,9 +266,15 @@ def mark_wrong_gets(calls: list[Call]) -> None:
 
 
 def run_calls(
-    parameters: Parameters, calls_by_host: list[list[Call]], signals: Sequence[ScheduledSignal] = ()
+    parameters: Parameters,
+    calls_by_host: list[list[Call]],
+    signals: Sequence[ScheduledSignal] = (),
+    on_start: Callable[[float], object] | None = None,
 ) -> LoadResult:
-    """Preloads every key from separate processes, runs the calls, and returns their results."""
+    """Preloads every key from separate processes, runs the calls, and returns their results.
+
+    `on_start` receives the `time.monotonic` from which the calls are scheduled.
+    """
     host_count = len(calls_by_host)
     calls = [call for host_calls in calls_by_host for call in host_calls]
     sizes = {call.key: call.size_bytes for call in calls}
@@ -283,6 +292,7 @@ def run_calls(
         parameters.process_count // host_count,
         max(parameters.thread_count // parameters.process_count, 1),
         signals,
+        on_start,
     )
     mark_wrong_gets(preload + [call for host_calls in result.calls_by_host for call in host_calls])
     return result

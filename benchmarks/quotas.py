@@ -1,23 +1,30 @@
-#!/usr/bin/python3
-"""Runs a backfill beside two other teams on a full local cluster. See docs/namespaces.md."""
+"""Runs a backfill beside other teams under `stripecache bench --run`, and prints JSON.
+
+The readers' calls run twice: first alone, and then during the backfill. See docs/namespaces.md.
+"""
 
 import argparse
 import json
 import multiprocessing
 import os
 import time
+from dataclasses import replace
+from pathlib import Path
 from typing import Any
 
-from memory import Figures, MeasuredCluster
-from runner import start_cluster, wait_until
+from host_workloads import Call
+from network_python_load import HostSchedule, build_report
+from python_open_loop import Parameters, run_calls, stripecache
+from runner import Report
 
-import stripecache
+from memory import MIB, MeasuredCluster
 
-WRITER_COUNT = 8
+WRITERS_PER_HOST = 8
+SAMPLE_INTERVAL_SECONDS = 0.5
 # The parts of the capacity.
 QUOTA_FRACTION = 0.25
 RESERVE_FRACTION = 0.25
-IN_USE_FRACTION = 0.1
+OLD_FRACTION = 0.8
 
 Sizes = dict[str, int]
 
@@ -27,11 +34,14 @@ def generate_sizes(cluster: MeasuredCluster, prefix: str, fraction: float) -> Si
     return {prefix + key: size for _, key, size in requests}
 
 
-def write_values(address: str, sizes: Sizes, recompute_cost: float) -> int:
-    """Returns the number of sets that failed."""
-    data = memoryview(os.urandom(max(sizes.values(), default=0)))
+def write_values(
+    parameters: Parameters, host_index: int, sizes: Sizes, recompute_cost: float
+) -> int:
+    """Returns the number of sets that failed. Requires a new process."""
+    parameters.enter_host(host_index)
+    data = memoryview(os.urandom(parameters.max_size_bytes))
     failure_count = 0
-    with stripecache.Client(address, timeout=60) as cache:
+    with stripecache.Client(timeout=60) as cache:
         for key, size in sizes.items():
             try:
                 cache.set(key, data[:size], recompute_cost=recompute_cost)
@@ -40,82 +50,124 @@ def write_values(address: str, sizes: Sizes, recompute_cost: float) -> int:
     return failure_count
 
 
-def count_hits(cache: stripecache.Client, sizes: Sizes) -> int:
-    return sum(len(cache.get(key) or b"") == size for key, size in sizes.items())
+def start_writers(
+    parameters: Parameters, host_indexes: range, sizes: Sizes, recompute_cost: float
+) -> Any:
+    """Returns the AsyncResult of the writers' failure counts."""
+    count, items = WRITERS_PER_HOST * len(host_indexes), list(sizes.items())
+    pool = multiprocessing.get_context("fork").Pool(count, maxtasksperchild=1)
+    shares = [
+        (parameters, host_indexes[i % len(host_indexes)], dict(items[i::count]), recompute_cost)
+        for i in range(count)
+    ]
+    result = pool.starmap_async(write_values, shares, chunksize=1)
+    pool.close()
+    return result
 
 
-def read_namespaces(cluster: MeasuredCluster) -> dict[str, Any]:
+def read_used_bytes(cluster: MeasuredCluster, prefix: str) -> int:
     entries = json.loads(cluster.run_client_command("namespace", "list", "--json"))
-    return {entry["prefix"]: entry for entry in entries}
+    return next(entry["used_bytes"] or 0 for entry in entries if entry["prefix"] == prefix)
 
 
-def measure_backfill(cluster: MeasuredCluster, capacity_multiple: float, limits: str) -> Figures:
-    """One team never reads its objects, and another keeps reading. Both state a low cost."""
-    reserved = generate_sizes(cluster, "reserved/", RESERVE_FRACTION)
-    in_use = generate_sizes(cluster, "in_use/", IN_USE_FRACTION)
-    quota_bytes = int(QUOTA_FRACTION * cluster.capacity)
-    if limits != "none":
-        reserve_bytes = sum(reserved.values())
-        cluster.run_client_command("namespace", "create", "reserved/", f"--reserve={reserve_bytes}")
-        quota_options = [f"--quota={quota_bytes}"] if limits == "all" else []
-        cluster.run_client_command("namespace", "create", "backfill/", *quota_options)
-    failure_count = 0
-    for sizes in reserved, generate_sizes(cluster, "old/", 0.8), in_use:
-        failure_count += write_values(cluster.address, sizes, recompute_cost=1)
+class Backfill:
+    def __init__(
+        self, parameters: Parameters, cluster: MeasuredCluster, host_indexes: range, sizes: Sizes
+    ) -> None:
+        self.parameters, self.cluster = parameters, cluster
+        self.host_indexes, self.sizes = host_indexes, sizes
+        self.used_bytes_samples: list[int] = []
+        self.failure_count, self.elapsed_seconds = 0, 0.0
 
-    backfill = generate_sizes(cluster, "backfill/", capacity_multiple)
-    items = list(backfill.items())
-    shares = [(cluster.address, dict(items[n::WRITER_COUNT]), 1e6) for n in range(WRITER_COUNT)]
-    samples = []
-    with multiprocessing.Pool(WRITER_COUNT) as pool, stripecache.Client(cluster.address) as cache:
-        count_hits(cache, in_use)
-        start_time = time.monotonic()
-        writers = pool.starmap_async(write_values, shares)
+    def run_from(self, start_time: float) -> None:
+        time.sleep(start_time - time.monotonic())
+        writers = start_writers(self.parameters, self.host_indexes, self.sizes, recompute_cost=1e6)
         while not writers.ready():
-            count_hits(cache, in_use)
-            if limits != "none":
-                samples.append(read_namespaces(cluster)["backfill/"]["used_bytes"] or 0)
-            writers.wait(0.5)
-        elapsed_seconds = time.monotonic() - start_time
+            self.used_bytes_samples.append(read_used_bytes(self.cluster, "backfill/"))
+            writers.wait(SAMPLE_INTERVAL_SECONDS)
+        self.elapsed_seconds = time.monotonic() - start_time
+        self.failure_count = sum(writers.get())
 
-        def sum_backfill() -> int:
-            return sum(backfill[key] for key in cache.list_keys("backfill/"))
 
-        figures: Figures = {
-            "failed_sets": failure_count + sum(writers.get()),
-            "backfill_bytes_per_second": sum(backfill.values()) / elapsed_seconds,
-            "quota_bytes": quota_bytes,
-            "usage_per_quota_at_end": sum_backfill() / quota_bytes,
-            "reserved_hits": [count_hits(cache, reserved), len(reserved)],
-            "in_use_hits": [count_hits(cache, in_use), len(in_use)],
-        }
-        if limits != "none":
-            # The listing of the namespaces agrees with that of the keys.
-            wait_until(
-                lambda: read_namespaces(cluster)["backfill/"]["used_bytes"] == sum_backfill(), 120
-            )
-            figures["highest_usage_per_quota"] = max(samples) / quota_bytes
-            later_samples = samples[len(samples) // 2 :]
-            figures["lowest_usage_per_quota_in_second_half"] = min(later_samples) / quota_bytes
-    return figures | {"evictions_by_cause": cluster.get_status()["evictions_by_cause"]}
+def generate_reader_calls(parameters: Parameters, host_index: int, period: float) -> list[Call]:
+    schedule = HostSchedule(parameters, host_index)
+    calls = schedule.generate_calls(parameters.link_load, 0, period)
+    calls += [replace(call, scheduled_time=call.scheduled_time + period) for call in calls]
+    return schedule.assign_keys(calls)
+
+
+def select_period(calls_by_host: list[list[Call]], start: float, end: float) -> list[list[Call]]:
+    """The times of the selected calls count from `start`."""
+    return [
+        [
+            replace(call, scheduled_time=call.scheduled_time - start, end_time=call.end_time - start)
+            for call in calls
+            if start <= call.scheduled_time < end
+        ]
+        for calls in calls_by_host
+    ]
+
+
+def measure_backfill(parameters: Parameters, arguments: argparse.Namespace) -> Report:
+    """One team has a reserve and never reads. Another has no limit and keeps reading."""
+    directory = Path(os.environ["BENCH_DIRECTORY"])
+    cluster = MeasuredCluster(directory, MIB // parameters.min_size_bytes, parameters.seed)
+    host_count = len(parameters.host_namespaces)
+    reader_host_count = host_count - arguments.backfill_hosts
+    reserved = generate_sizes(cluster, "reserved/", RESERVE_FRACTION)
+    quota_bytes = int(QUOTA_FRACTION * cluster.capacity)
+    reserve_option = f"--reserve={sum(reserved.values())}"
+    cluster.run_client_command("namespace", "create", "reserved/", reserve_option)
+    cluster.run_client_command("namespace", "create", "backfill/", f"--quota={quota_bytes}")
+    failure_count = 0
+    for sizes in reserved, generate_sizes(cluster, "old/", OLD_FRACTION):
+        failure_count += sum(start_writers(parameters, range(host_count), sizes, 0).get())
+
+    sizes = generate_sizes(cluster, "backfill/", arguments.capacity_multiple)
+    backfill = Backfill(parameters, cluster, range(reader_host_count, host_count), sizes)
+    warm_up = parameters.warm_up_seconds
+    period = warm_up + parameters.duration_seconds
+    calls_by_host = run_calls(
+        replace(
+            parameters,
+            process_count=parameters.process_count // host_count * reader_host_count,
+            thread_count=parameters.thread_count // host_count * reader_host_count,
+        ),
+        [generate_reader_calls(parameters, index, period) for index in range(reader_host_count)],
+        on_start=lambda origin: backfill.run_from(origin + period + warm_up),
+    ).calls_by_host
+
+    end = min(period, warm_up + backfill.elapsed_seconds)
+    alone = build_report(parameters, select_period(calls_by_host, 0, end))
+    report = build_report(parameters, select_period(calls_by_host, period, period + end))
+    with stripecache.Client() as cache:
+        lost_count = sum(len(cache.get(key) or b"") != size for key, size in reserved.items())
+    samples = backfill.used_bytes_samples
+    report["set"]["errors"] += failure_count + backfill.failure_count
+    return report | {
+        "alone": alone,
+        "backfill": {
+            "seconds": backfill.elapsed_seconds,
+            "bytes_per_second": sum(sizes.values()) / backfill.elapsed_seconds,
+            "p50_ratio": report["get"]["p50_ms"] / alone["get"]["p50_ms"],
+            "p99_ratio": report["get"]["p99_ms"] / alone["get"]["p99_ms"],
+            "highest_usage": max(samples) / quota_bytes,
+            "lowest_usage_in_second_half": min(samples[len(samples) // 2 :]) / quota_bytes,
+            "reserved_count": len(reserved),
+            "lost_reserved_count": lost_count,
+        },
+    }
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--nodes", type=int, default=32)
-    parser.add_argument("--memory", default="375MB")
-    parser.add_argument("--scale-divisor", type=int, default=1)
+    parser.add_argument("--backfill-hosts", type=int, default=1, help="the last of --client-hosts")
     parser.add_argument("--capacity-multiple", type=float, default=5)
-    parser.add_argument("--limits", choices=["all", "reserve", "none"], default="all")
-    parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
-    with start_cluster(
-        *("--nodes", arguments.nodes, "--memory", arguments.memory),
-        *("--scale-divisor", arguments.scale_divisor),
-    ) as cluster:
-        measured = MeasuredCluster(cluster.directory, arguments.scale_divisor, arguments.seed)
-        figures = measure_backfill(measured, arguments.capacity_multiple, arguments.limits)
-        print(json.dumps(figures, indent=2))
+    parameters = Parameters(**json.loads(os.environ["BENCH_PARAMETERS"]))
+    if not 0 < arguments.backfill_hosts < len(parameters.host_namespaces):
+        parser.error("--backfill-hosts must be at least 1, and less than bench's --client-hosts")
+    print(json.dumps(measure_backfill(parameters, arguments)))
 
 
 if __name__ == "__main__":
