@@ -12,6 +12,8 @@ from typing import Any
 
 from runner import Report, format_median_and_worst, format_table
 
+MAX_STOLEN_CORES = 1
+
 # A variant runs once for each seed.
 Variant = Callable[[int], Report]
 Variants = dict[str, Variant]
@@ -24,18 +26,38 @@ def read_steal_seconds() -> float:
     return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
-def run_rounds(name: str, variants: Variants, round_count: int) -> Results:
-    """Alternates the variants, and prints progress to standard error."""
+def measure_variant(run_variant: Variant, seed: int) -> Report:
+    start_time = time.monotonic()
+    initial_steal_seconds = read_steal_seconds()
+    report = run_variant(seed)
+    report["run_seconds"] = time.monotonic() - start_time
+    report["stolen_cores"] = (read_steal_seconds() - initial_steal_seconds) / report["run_seconds"]
+    return report
+
+
+def run_rounds(
+    name: str, variants: Variants, round_count: int, first_seed: int = 1, max_repeat_count: int = 0
+) -> Results:
+    """Alternates the variants, and prints progress to standard error.
+
+    In each round, up to `max_repeat_count` runs with more than MAX_STOLEN_CORES are repeated. The
+    run with less steal time counts, and has the other as its field `discarded_run`.
+    """
     results: Results = {variant_name: [] for variant_name in variants}
-    for seed in range(1, round_count + 1):
+    for seed in range(first_seed, first_seed + round_count):
+        reports = {}
         for variant_name, run_variant in variants.items():
-            start_time = time.monotonic()
-            initial_steal_seconds = read_steal_seconds()
-            report = run_variant(seed)
-            seconds = time.monotonic() - start_time
-            report["stolen_cores"] = (read_steal_seconds() - initial_steal_seconds) / seconds
-            results[variant_name].append(report)
+            reports[variant_name] = measure_variant(run_variant, seed)
+            seconds = reports[variant_name]["run_seconds"]
             print(f"{name}, round {seed}, {variant_name}: {seconds:.0f} s", file=sys.stderr)
+        by_steal = sorted(variants, key=lambda key: reports[key]["stolen_cores"], reverse=True)
+        for variant_name in by_steal[:max_repeat_count]:
+            if reports[variant_name]["stolen_cores"] > MAX_STOLEN_CORES:
+                runs = [reports[variant_name], measure_variant(variants[variant_name], seed)]
+                kept, discarded = sorted(runs, key=lambda run: run["stolen_cores"])
+                reports[variant_name] = kept | {"discarded_run": discarded}
+        for variant_name, report in reports.items():
+            results[variant_name].append(report)
     return results
 
 

@@ -9,7 +9,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from host_workloads import Call, WorkloadOptions, generate_calls
-from network_python_load import build_report
+from network_python_load import build_report, list_samples, select_gets
 from python_open_loop import Parameters, ScheduledSignal, run_calls
 
 PAUSED_NODE_FRACTION = 0.01
@@ -114,6 +114,7 @@ def main() -> None:
     report["cpu"] = {
         "client_seconds_per_gb": 1e3 * result.counters["cpu_microseconds"] / total_bytes
     }
+    report["samples"] = list_samples(select_gets(calls, parameters.warm_up_seconds))
     print(json.dumps(report | {"counters": result.counters}))
 
 

@@ -12,6 +12,7 @@ import shlex
 import statistics
 import subprocess
 import sys
+import tempfile
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -26,17 +27,28 @@ from catalog import (
     GET_P999,
     GET_RATE,
     SET_CALL,
+    STEAL,
     WORST_P99,
 )
 from experiment import Metric, Results, Target, format_metrics, run_rounds
 from host_cache_rows import HOST_CACHE_ROWS
 from network_host_rows import CLIENT_CPU_PER_GB, HOST_ROWS
 from network_rows import GET_P50, LINK_ROWS, PEERS, SMALL_P99, WASTE, Row
+from pooled_latencies import add_pooled_latencies, read_sample_file
+from release_rows import RELEASE_METRICS, RELEASE_ROWS
 from runner import BUILD_DIRECTORY, EXECUTABLE, Report, run_bench
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 MAX_SUMMARY_LENGTH = 1999
-ROWS = HOST_ROWS | HOST_CACHE_ROWS | LINK_ROWS
+ROWS = HOST_ROWS | HOST_CACHE_ROWS | LINK_ROWS | RELEASE_ROWS
+SCRIPTS = {
+    "CACHE_LOAD": "host_cache_load.py",
+    "CACHE_PROBE": "host_cache_probe.py",
+    "OLDER_SERVERS": "older_servers.py",
+    "PROBE": "network_probe.py",
+    "PYTHON_LOAD": "network_python_load.py",
+    "QUOTAS": "quotas.py",
+}
 METRICS = [
     Metric("gets", "get.count", is_higher_better=True),
     *(GET_P50, GET_P99, GET_P999, GET_MAX, SMALL_P99, WORST_P99, GET_CALL, SET_CALL, GET_RATE),
@@ -47,7 +59,9 @@ METRICS = [
     CPU_PER_GB,
     CLIENT_CPU_PER_GB,
     Metric("busy cores", "cpu.machine_busy_cores"),
+    *RELEASE_METRICS,
     *FAILURES,
+    STEAL,
 ]
 
 
@@ -62,13 +76,25 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--common", default="", help="bench arguments that replace the rows' own")
     parser.add_argument("--executable", type=Path, default=EXECUTABLE)
     parser.add_argument("--baseline", type=Path, help="the older program that $BASELINE names")
+    parser.add_argument("--release", type=Path, help="the older program that $RELEASE names")
     parser.add_argument("--data-directory", type=Path, default=BUILD_DIRECTORY / "data")
     parser.add_argument("--data-set", choices=["held-out", "tuning"], default="held-out")
     parser.add_argument("--output", type=Path, help="write every report to this JSON file")
+    parser.add_argument("--append", action="store_true", help="add to the rounds in --output")
+    parser.add_argument(
+        "--repeats",
+        type=int,
+        choices=range(100),
+        metavar="N",
+        default=0,
+        help="in each round, repeat up to N runs that lost more than a core to the hypervisor",
+    )
     parser.add_argument("--list", action="store_true", help="only print the variants' arguments")
     options = parser.parse_args()
     if unknown := [pattern for pattern in options.rows if not fnmatch.filter(ROWS, pattern)]:
         parser.error(f"no row matches {', '.join(unknown)}")
+    if options.append and not options.output:
+        parser.error("--append requires --output")
     options.peers = options.peers.split(",")
     if unknown := [name for name in options.peers if name not in PEERS]:
         parser.error(f"--peers has {', '.join(unknown)}; expected any of {', '.join(PEERS)}")
@@ -97,31 +123,44 @@ def select_rows(options: argparse.Namespace) -> dict[str, Row]:
     return rows
 
 
+def list_variables(options: argparse.Namespace, sample_path: Path) -> dict[str, str]:
+    data_directory = options.data_directory / options.data_set
+    variables = {
+        name: shlex.join([sys.executable, str(SCRIPT_DIRECTORY / script)])
+        for name, script in SCRIPTS.items()
+    }
+    variables["PROBE"] += f" {shlex.quote(str(data_directory))}"
+    for name, executable in ("BASELINE", options.baseline), ("RELEASE", options.release):
+        if executable:
+            variables[f"{name}_BUILD"] = shlex.quote(str(executable.resolve().parents[1]))
+    return variables | {
+        "DATA": str(data_directory),
+        "INTERFERENCE": shlex.quote(str(EXECUTABLE.with_name("interference"))),
+        "SAMPLE_FILE": str(sample_path),
+    }
+
+
 def run_variant(options: argparse.Namespace, text: str, seed: int) -> Report:
     """Returns an empty report after a failure, so that the other rows are still measured."""
-    data_directory = options.data_directory / options.data_set
-    probe = [sys.executable, str(SCRIPT_DIRECTORY / "network_probe.py"), str(data_directory)]
-    python_load = [sys.executable, str(SCRIPT_DIRECTORY / "network_python_load.py")]
-    variables = {
-        "CACHE_LOAD": shlex.join([sys.executable, str(SCRIPT_DIRECTORY / "host_cache_load.py")]),
-        "CACHE_PROBE": shlex.join([sys.executable, str(SCRIPT_DIRECTORY / "host_cache_probe.py")]),
-        "DATA": data_directory,
-        "INTERFERENCE": shlex.quote(str(EXECUTABLE.with_name("interference"))),
-        "PROBE": shlex.join(probe),
-        "PYTHON_LOAD": shlex.join(python_load),
-    }
-    arguments = {
-        word.partition("=")[0]: Template(word).safe_substitute(variables)
-        for word in shlex.split(f"{text} --seed={seed} {options.common}")
-    }
-    executable = options.baseline if arguments.pop("$BASELINE", None) else options.executable
-    try:
-        if executable is None:
-            raise RuntimeError("a variant with $BASELINE requires --baseline")
-        report = run_bench(*arguments.values(), executable=executable)
-    except RuntimeError as error:
-        print(error, file=sys.stderr)
-        return {}
+    with tempfile.TemporaryDirectory() as directory:
+        sample_path = Path(directory) / "samples.csv"
+        variables = list_variables(options, sample_path)
+        arguments = {
+            word.partition("=")[0]: Template(word).safe_substitute(variables)
+            for word in shlex.split(f"{text} --seed={seed} {options.common}")
+        }
+        executable = options.executable
+        try:
+            for name, program in ("BASELINE", options.baseline), ("RELEASE", options.release):
+                if f"${name}" in text and program is None:
+                    raise RuntimeError(f"a variant with ${name} requires --{name.lower()}")
+                executable = program if arguments.pop(f"${name}", None) else executable
+            report = run_bench(*arguments.values(), executable=executable)
+        except RuntimeError as error:
+            print(error, file=sys.stderr)
+            return {}
+        if sample_path.exists():
+            report["samples"] = read_sample_file(sample_path)
     for size_class in report.get("get", {}).get("size_classes", []):
         if size_class["max_size_bytes"] == 2**22:
             report["small_get"] = size_class
@@ -192,13 +231,20 @@ def main() -> None:
             [sys.executable, SCRIPT_DIRECTORY / "data_sets.py", partial_directory]
         )
         partial_directory.rename(options.data_directory)
+    has_rounds = options.append and options.output.exists()
+    saved_results: Results = json.loads(options.output.read_text()) if has_rounds else {}
     results = run_rounds(
         "network",
         {name: partial(run_variant, options, text) for name, text in arguments.items()},
         options.rounds,
+        first_seed=1 + max((len(saved_results.get(name, [])) for name in arguments), default=0),
+        max_repeat_count=options.repeats,
     )
+    results = {name: saved_results.get(name, []) + reports for name, reports in results.items()}
+    for reports in results.values():
+        add_pooled_latencies(reports)
     if options.output:
-        options.output.write_text(json.dumps(results))
+        options.output.write_text(json.dumps(saved_results | results))
     metrics = [metric for metric in METRICS if any(map(metric.format_cell, results.values()))]
     print(format_metrics("variant", metrics, results), format_summary(rows, results), sep="\n\n")
 

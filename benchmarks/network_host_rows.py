@@ -104,6 +104,27 @@ def create_probe_rows() -> dict[str, Row]:
     }
 
 
+def create_backfill_rows() -> dict[str, Row]:
+    """Each duration is about that of the backfill, and gives over 10,000 gets."""
+    readers = (
+        f"{NETWORK} --link-rate=10Gbit --link-load=0.4 --tls=preferred --sharing=none "
+        "--skip-preload --scale-divisor=4 --min-size=256KiB --max-size=16MiB --warm-up=2s"
+    )
+    bounds = {"p99_ratio": 1.2, "highest_usage": 1.05, "lost_reserved_count": 0}
+    rows = {}
+    for host_count, memory, duration in (1, "256MB", "34s"), (2, "375MB", "28s"):
+        arguments = (
+            f"{readers} --client-hosts={3 + host_count} --processes={8 * (3 + host_count)} "
+            f"--memory={memory} --duration={duration} '--run=$QUOTAS --backfill-hosts={host_count}'"
+        )
+        rows[f"backfill-{host_count}"] = Row().add_targets(
+            {f"backfill-{host_count}": arguments},
+            {},
+            *((Metric(name, f"backfill.{name}"), bound) for name, bound in bounds.items()),
+        )
+    return rows
+
+
 def create_interference_rows() -> dict[str, Row]:
     """The rows share one run. Each target is the p99 in ms less the p99 alone."""
     arguments = f"{ONE_HOST} --link-rate=10Gbit --skip-preload --duration=2s --run=$INTERFERENCE"
@@ -126,6 +147,7 @@ HOST_ROWS = {
         create_fast_link_rows,
         create_baseline_rows,
         create_probe_rows,
+        create_backfill_rows,
         create_interference_rows,
     ]
     for name, row in create_rows().items()

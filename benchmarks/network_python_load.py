@@ -11,12 +11,12 @@ from collections import Counter
 from dataclasses import replace
 
 from host_workloads import Call, list_sizes
+from pooled_latencies import MAX_SMALL_SIZE_BYTES, Samples, select_quantile
 from python_open_loop import Parameters, run_calls
 from runner import Report
 
 KEYS_PER_SIZE = 8
 SET_FRACTION = 1 / 9
-MAX_SMALL_SIZE_BYTES = 4 * 2**20
 OVERLOAD = 2
 # A call that waits this long for a thread belongs to the backlog.
 MIN_BACKLOG_DELAY_SECONDS = 0.2
@@ -58,12 +58,18 @@ def select_gets(calls: list[Call], start_time: float, end_time: float = math.inf
     ]
 
 
-def compute_quantile_ms(calls: list[Call], quantile: float) -> float:
-    latencies = sorted(
-        math.inf if call.outcome == "error" else call.end_time - call.scheduled_time
+def list_samples(calls: list[Call]) -> Samples:
+    return [
+        (
+            call.size_bytes,
+            math.inf if call.outcome == "error" else 1000 * (call.end_time - call.scheduled_time),
+        )
         for call in calls
-    )
-    return 1000 * latencies[math.ceil(quantile * len(latencies)) - 1] if latencies else 0
+    ]
+
+
+def compute_quantile_ms(calls: list[Call], quantile: float) -> float:
+    return select_quantile([latency for _, latency in list_samples(calls)], quantile)
 
 
 def summarize_latencies(calls: list[Call]) -> Report:

@@ -116,7 +116,8 @@ class StripecacheClient:
         self.client.set(key, value)
 
     def get_counters(self) -> Counter[str]:
-        return Counter(self.client._get_native().get_counters())
+        # The clients that older_servers.py selects have no counters.
+        return Counter(getattr(self.client._get_native(), "get_counters", dict)())
 
 
 @dataclass

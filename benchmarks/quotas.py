@@ -13,11 +13,12 @@ from pathlib import Path
 from typing import Any
 
 from host_workloads import Call
+from memory import MIB, MeasuredCluster
 from network_python_load import HostSchedule, build_report
-from python_open_loop import Parameters, run_calls, stripecache
+from python_open_loop import Parameters, run_calls
 from runner import Report
 
-from memory import MIB, MeasuredCluster
+import stripecache
 
 WRITERS_PER_HOST = 8
 SAMPLE_INTERVAL_SECONDS = 0.5
@@ -100,7 +101,9 @@ def select_period(calls_by_host: list[list[Call]], start: float, end: float) -> 
     """The times of the selected calls count from `start`."""
     return [
         [
-            replace(call, scheduled_time=call.scheduled_time - start, end_time=call.end_time - start)
+            replace(
+                call, scheduled_time=call.scheduled_time - start, end_time=call.end_time - start
+            )
             for call in calls
             if start <= call.scheduled_time < end
         ]

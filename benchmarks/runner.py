@@ -49,13 +49,15 @@ def run_bench(*arguments: object, executable: Path = EXECUTABLE) -> Report:
     return run_json_program(executable, "bench", "--json", *arguments)
 
 
-def wait_until(condition: Callable[[], object], timeout_seconds: float = 600) -> float:
+def wait_until(
+    condition: Callable[[], object], timeout_seconds: float = 600, interval_seconds: float = 0.25
+) -> float:
     """Returns the elapsed seconds."""
     start_time = time.monotonic()
     while not condition():
         if time.monotonic() - start_time > timeout_seconds:
             raise TimeoutError(f"{condition.__name__} is still false after {timeout_seconds} s")
-        time.sleep(0.25)
+        time.sleep(interval_seconds)
     return time.monotonic() - start_time
 
 
