@@ -80,3 +80,32 @@ The CPU times are therefore far above those of an idle machine, and too noisy to
 | release 0.3.1 | 3,842, 3,844 | 4.7, 4.9 |
 | with this change, without namespaces | 3,788, 3,758 | 5.2, 4.2 |
 | with 10 namespaces, of which one has all keys | 3,795, 3,843 | 5.0, 5.0 |
+
+## The latency of other teams
+
+The first `benchmarks/quotas.py` ran on loopback, on an overloaded machine, and had no timed reader. With 32 nodes of 192 MB and a backfill of 0.22 GB/s, its two seeds had a highest usage of 1.039 and 1.034, and
+0.986 and 0.993 as the lowest in the second half. All 295 and 296 reserved objects hit, as did all 125 and 119 in use, and no set failed.
+
+The script now runs on links, as [the rows `host-backfill-*`](../docs/namespaces.md#measurements). The product was commit `2680b97e`. Each of three reader hosts has 8 Python processes, and each backfill host 8 writers. The readers' schedule runs twice in one
+cluster, so both periods have the same gets. Nodes have 256 MB with one backfill host and 375 MB with two. Cells give seeds 1, 2 and 3, and times are in ms.
+
+| | one host | two hosts |
+| --- | --- | --- |
+| gets in each period | 12,654, 12,789, 12,708 | 10,504, 10,476, 10,405 |
+| backfill, GB/s | 0.84, 0.84, 0.81 | 1.59, 1.39, 1.53 |
+| p50 alone | 4.78, 4.85, 5.76 | 4.94, 4.82, 5.03 |
+| p50 during the backfill | 5.11, 5.02, 5.80 | 5.85, 8.50, 6.30 |
+| p99 alone | 35.5, 35.9, 38.8 | 37.6, 34.8, 34.0 |
+| p99 during the backfill | 34.8, 36.4, 41.9 | 41.3, 231, 43.1 |
+| p99 up to 4 MiB alone | 9.48, 9.41, 12.0 | 9.41, 9.19, 10.1 |
+| the same during the backfill | 10.3, 9.75, 14.5 | 11.7, 42.4, 14.0 |
+| idle share of the 32 cores: alone; during the backfill | 78%; 57% | 77%; 36% |
+| time that the cores waited for the hypervisor, s | 1.1, 1.0, 16.9 | 2.1, 68.6, 2.3 |
+| highest usage | 1.072, 1.047, 1.047 | 1.040, 1.060, 1.049 |
+| lowest usage in the second half | 0.952, 0.955, 0.947 | 0.969, 0.988, 0.980 |
+| reserved objects, all of which hit | 402, 389, 396 | 572, 572, 590 |
+
+- **One host meets the target of 1.2, and two miss it.** The nodes' links are not the limit: each carries 0.5 Gbit/s of uploads and 0.4 of replies. The probable cause is the shared machine. With two hosts, two thirds of its cores are busy, and the
+  p50 rises as much as the p99, so all gets are slower and none waits for an eviction. Separate machines would settle it, and were not tried.
+- **The usage errs in both directions,** by about 5%. That is 20 objects of a quota that the backfill replaces every 2 s, while [each node's estimate](../docs/namespaces.md#accuracy) errs by about 35. The error in objects follows the rate of writes
+  and not the quota, so a quota of thousands of objects should be within 1%. Evicting 3% earlier would meet the bound here, but take objects from every namespace that is within its quota, so the rule was not changed.
