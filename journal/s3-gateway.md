@@ -94,8 +94,31 @@ The first two rows are from 8 reserved cores of a loaded machine, with clients t
 
 ### Column scans
 
-Polars receives 1.02 to 1.45 times the bytes of 2 of 200 columns. The gateway receives up to 2.2 times, in a file of 15 MB, because a checksum covers 64 KiB: each column of 75 kB takes two or three blocks, and the footer one or two.
-Smaller blocks would change the stored format.
+Polars receives 1.02 to 1.45 times the bytes of 2 of 200 columns, and the target is 1.5. The gateway received up to 2.24 times, because a checksum covers 64 KiB and nodes sent whole blocks.
+In the file of 15 MB, the columns have 150 kB and Polars asks for a footer of 66 kB. Those took five blocks, or 328 kB. The records and the checksums are the other 7 kB.
+
+| option | result |
+| --- | --- |
+| Smaller blocks | Changes the stored format, and old values keep their blocks |
+| The node checks the block, and sends a part with a new checksum | The reader no longer verifies the writer's checksum, so a node's defect could return wrong bytes |
+| The gateway keeps the blocks that it has read | Helps only where two ranges share a block, which these do not |
+| **The node sends a part, and the CRC of the rest** | Below |
+
+**Wrong guess:** that only smaller blocks could be verified. A CRC is affine. The node sends the CRC's state after the bytes before the part, and for those after it, their CRC XOR that of as many zeros. The reader continues from that state over the part and the zeros,
+and compares with the writer's checksum. Neither word depends on the part, so damage to it is found as surely as before, in the node's memory or on the link.
+
+| file, MB | to Polars | from the nodes: whole blocks | parts |
+| --- | --- | --- | --- |
+| 15 | 1.45 | 2.24 | 1.49 |
+| 60 | 1.11 | 1.52 | 1.13 |
+| 241 | 1.03 | 1.08 | 1.03 |
+| 903 | 1.02 | 1.11 | 1.04 |
+
+These are byte counts of one run each. Polars received 1.04 for the second file in an earlier run.
+
+- **The limit** is Polars' own read of 64 KiB at the file's end, plus about 7 kB. Columns under 145 kB therefore exceed 1.5 with any server.
+- **The costs.** A node runs the CRC over at most 192 KiB for a request, and the reader over 64 KiB of zeros instead of as many received bytes. A part cannot serve for decoding, so if another needed block of its row fails, the block is requested again in full. Gets of whole values omit nothing, and their
+  requests and replies grow by 4 bytes and 1.
 
 ## Tests
 

@@ -8,14 +8,16 @@
 namespace stripecache {
 
 ChunkSink::ChunkSink(ChunkId chunk, MutableSegments buffer, std::vector<uint64_t> block_checksums,
-                     uint64_t offset, std::shared_ptr<void> owner)
+                     uint64_t offset, std::shared_ptr<void> owner, OmittedBytes omitted)
     : chunk_(chunk),
       buffer_(std::move(buffer)),
-      begin_offset_(offset),
-      end_offset_(offset + GetTotalSize(buffer_)),
+      begin_offset_(offset + omitted.head_bytes),
+      end_offset_(begin_offset_ + GetTotalSize(buffer_)),
       block_checksums_(std::move(block_checksums)),
       owner_(std::move(owner)),
-      offset_(offset),
+      omitted_(omitted),
+      offset_(begin_offset_),
+      partial_checksum_(omitted.head_checksum),
       verified_offset_(offset) {
   CHECK(block_checksums_.size() == GetBlockCount(end_offset_ - offset) && offset % kBlockBytes == 0,
         "{} checksums for the offsets {} to {}", block_checksums_.size(), offset, end_offset_);
@@ -43,6 +45,8 @@ void ChunkSink::CommitBytes(size_t size) {
     bytes = bytes.subspan(step);
     offset += step;
     if (offset == block_end) {
+      if (offset == end_offset_ && omitted_.tail_bytes > 0)
+        partial_checksum_ = omitted_.ExtendByTail(partial_checksum_);
       if (partial_checksum_ != GetBlockChecksum(block_index)) is_corrupt_ = true;
       if (!is_corrupt_) verified_offset_ = offset;
     }

@@ -9,6 +9,7 @@
 
 #include "coding/checksum.h"
 #include "net/environment.h"
+#include "protocol/omitted_bytes.h"
 
 namespace stripecache {
 
@@ -16,9 +17,10 @@ namespace stripecache {
 class ChunkSink final : public PayloadSink {
  public:
   // `buffer` and `block_checksums` cover the payload, which starts at `offset` in the chunk, a
-  // multiple of kBlockBytes, and ends with a block. `owner` keeps `buffer` valid.
+  // multiple of kBlockBytes, and ends with a block. `owner` keeps `buffer` valid. The
+  // payload and `buffer` lack the `omitted` bytes.
   ChunkSink(ChunkId chunk, MutableSegments buffer, std::vector<uint64_t> block_checksums,
-            uint64_t offset = 0, std::shared_ptr<void> owner = nullptr);
+            uint64_t offset = 0, std::shared_ptr<void> owner = nullptr, OmittedBytes omitted = {});
 
   MutableByteSpan GetBuffer() override;
   void CommitBytes(size_t size) override;
@@ -40,6 +42,7 @@ class ChunkSink final : public PayloadSink {
   const uint64_t end_offset_;
   const std::vector<uint64_t> block_checksums_;
   const std::shared_ptr<void> owner_;
+  const OmittedBytes omitted_;
   std::atomic<uint64_t> offset_;
   uint64_t partial_checksum_ = 0;
   std::atomic<uint64_t> verified_offset_;

@@ -12,6 +12,7 @@
 
 #include "net/environment.h"
 #include "placement/cluster_map.h"
+#include "protocol/omitted_bytes.h"
 #include "protocol/record.h"
 #include "protocol/removal.h"
 #include "protocol/rpc.h"
@@ -179,8 +180,9 @@ struct ReadOutcomeNotice {
 
 struct ReadChunkReply {
   std::vector<uint64_t> block_checksums;  // Of the whole chunk, whatever the range, or none.
+  std::optional<OmittedBytes> omitted;    // Absent if the payload has whole blocks.
 
-  STRIPECACHE_FIELDS(block_checksums)
+  STRIPECACHE_FIELDS(block_checksums, kAppended, omitted)
 };
 
 // Chunks are immutable, so this request needs no epoch. Fails with kNotFound.
@@ -198,9 +200,13 @@ struct ReadChunkRequest {
   bool omits_checksums = false;  // The reader has them from an earlier reply.
   uint32_t reader_id = 0;        // As in ReadRequest.
   bool is_fill = false;          // The sender is a replica.
+  // The bytes at the start and at the end of the range that the payload may omit.
+  uint16_t unneeded_head_bytes = 0;
+  uint16_t unneeded_tail_bytes = 0;
 
   STRIPECACHE_FIELDS(group, key, chunk, offset, size, is_background, kAppended, omits_checksums,
-                     kAppended, reader_id, kAppended, is_fill)
+                     kAppended, reader_id, kAppended, is_fill, kAppended, unneeded_head_bytes,
+                     unneeded_tail_bytes)
   KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kRead, key}; }
 };
 

@@ -36,6 +36,7 @@ def run_load(address, name):
     print("ready", flush=True)
     for sequence_number in itertools.count():
         key = shared_keys[sequence_number % KEY_COUNT]
+        assert cache.get_range(key, 50, 66_000) == make_value(key, 0)[50:66_050], key
         assert cache.get(key) == make_value(key, 0), key
         key = f"{name}/{sequence_number % KEY_COUNT}"
         assert cache.get(key) == own_values.get(key), key

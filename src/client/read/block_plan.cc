@@ -132,6 +132,11 @@ void BlockPlan::MarkPresent(uint32_t row, ChunkMask chunks) {
   SetRow(row, {rows_[row].needed, rows_[row].present | chunks, rows_[row].requested & ~chunks});
 }
 
+void BlockPlan::MarkDelivered(uint32_t row, ChunkMask chunks) {
+  const ChunkMask needed = rows_[row].needed & ~(is_whole_stripe_ ? 0 : chunks);
+  SetRow(row, {needed, rows_[row].present, rows_[row].requested & ~chunks});
+}
+
 bool BlockPlan::IsRowDecodable(uint32_t row) const {
   return !IsRowComplete(row) && std::popcount(rows_[row].present) >= GetDecodeBlockCount();
 }

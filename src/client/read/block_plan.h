@@ -62,6 +62,8 @@ class BlockPlan {
   bool IsUnrequested(const BlockRun& run) const;
   void SetRequested(const BlockRun& run, bool is_requested);
   void MarkPresent(uint32_t row, ChunkMask chunks);
+  // Records that the needed bytes of the blocks have arrived, which do not suffice for decoding.
+  void MarkDelivered(uint32_t row, ChunkMask chunks);
   ChunkMask GetPresentChunks(uint32_t row) const { return rows_[row].present; }
   ChunkMask GetDataChunks() const { return (1U << data_chunk_count_) - 1; }
   bool IsRowComplete(uint32_t row) const { return rows_[row].IsComplete(); }

@@ -86,6 +86,30 @@ TEST_F(RangeReadTest, TransfersLittleMoreThanTheRange) {
   }
 }
 
+TEST_F(RangeReadTest, TransfersOnlyThePartOfABlockThatItNeeds) {
+  for (int trial = 0; trial < 10; ++trial) {
+    EXPECT_EQ(ReadRanges({{network_.DrawInteger(0, kLargeSize - 1000), 1000}}), "hit");
+    EXPECT_LT(link_bytes_, kBlockBytes / 4);
+  }
+}
+
+TEST_F(RangeReadTest, ReplacesACorruptPartOfABlock) {
+  network_.SetMessageFilter([holder = GetMember(0).GetAddress()](const SentMessage& message) {
+    const bool is_corrupt = message.source == holder && message.payload_size > 0;
+    return is_corrupt ? MessageFault{.corrupt_offset = 999} : MessageFault();
+  });
+  EXPECT_EQ(ReadRanges({{10, 1000}}), "hit");
+  EXPECT_GT(network_.GetCounter("get.corrupt_chunk"), 0);
+}
+
+TEST_F(RangeReadTest, DecodesARowOfWhichItHasReadAPartOfABlock) {
+  const uint64_t chunk_size = LocateChunks().record.stripe.GetChunkSize();
+  for (const size_t position : {1, 2, 3}) {
+    GetMember(position).Pause();
+    EXPECT_EQ(ReadRanges({{10, 1000}, {chunk_size + 20, 1000}}), "hit") << position;
+  }
+}
+
 TEST_F(RangeReadTest, ReadsOverlappingRangesWithUpToMFailedHolders) {
   ReadRandomRangesWithPausedHolders();
 }

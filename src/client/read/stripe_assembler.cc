@@ -25,7 +25,8 @@ StripeAssembler::StripeAssembler(ClientContext context, const Stripe& stripe, co
       on_range_final_(std::move(on_range_final)),
       on_event_(std::move(on_event)),
       data_block_checksums_(stripe.data_chunk_count * GetBlockCount(chunk_size_)),
-      scratch_by_row_(GetBlockCount(chunk_size_)) {}
+      scratch_by_row_(GetBlockCount(chunk_size_)),
+      partial_blocks_by_row_(GetBlockCount(chunk_size_)) {}
 
 void StripeAssembler::SetRanges(std::vector<ValueRange> ranges, bool populates_pages) {
   has_ranges_ = true;
@@ -169,8 +170,27 @@ void StripeAssembler::AcceptBlock(int chunk_index, uint32_t row, uint64_t checks
   DeliverBlock(chunk_index, row, GetBlockBytes(chunk_index, row));
 }
 
+void StripeAssembler::AcceptPartialBlock(int chunk_index, uint32_t row, uint64_t checksum) {
+  AcceptBlock(chunk_index, row, checksum);
+  partial_blocks_by_row_[row] |= 1U << chunk_index;
+}
+
+std::pair<uint16_t, uint16_t> StripeAssembler::GetUnneededBytes(int chunk_index,
+                                                                uint32_t row) const {
+  uint64_t begin = UINT64_MAX;
+  uint64_t end = 0;
+  VisitDestinations(chunk_index, row, [&](uint64_t offset, MutableByteSpan destination) {
+    begin = std::min(begin, offset);
+    end = std::max(end, offset + destination.size());
+  });
+  if (end == 0 || (partial_blocks_by_row_[row] & (1U << chunk_index)) != 0) return {};
+  const uint64_t block_offset = GetValueOffset(chunk_index, row);
+  return {begin - block_offset, block_offset + GetBlockSize(row) - end};
+}
+
 void StripeAssembler::DeliverBlock(int chunk_index, uint32_t row, ByteSpan bytes) {
-  if (row >= writable_row_count_) return;
+  if (row >= writable_row_count_ || (partial_blocks_by_row_[row] & (1U << chunk_index)) != 0)
+    return;
   const uint64_t checksum = data_block_checksums_[chunk_index * scratch_by_row_.size() + row];
   VisitDestinations(chunk_index, row, [&](uint64_t offset, MutableByteSpan destination) {
     const std::byte* source = bytes.subspan(offset - GetValueOffset(chunk_index, row)).data();

@@ -49,6 +49,11 @@ class StripeAssembler {
   Result<RunBuffer> AllocateRun(const BlockRun& run);
   // Records that the block has arrived in that memory, and has `checksum`.
   void AcceptBlock(int chunk_index, uint32_t row, uint64_t checksum);
+  // Like AcceptBlock, for a block that has only the bytes that the ranges cover.
+  void AcceptPartialBlock(int chunk_index, uint32_t row, uint64_t checksum);
+  // Returns the bytes of a block before its first range and after its last. Both are 0 for a block
+  // that is read only for decoding.
+  std::pair<uint16_t, uint16_t> GetUnneededBytes(int chunk_index, uint32_t row) const;
   // Frees the scratch memory of a complete row.
   void ReleaseRow(uint32_t row);
 
@@ -107,6 +112,7 @@ class StripeAssembler {
   std::vector<uint64_t> max_range_ends_;        // Element i covers ranges_[0] to ranges_[i].
   std::vector<uint64_t> data_block_checksums_;  // By chunk, and then by row.
   std::vector<std::vector<ScratchBlock>> scratch_by_row_;
+  std::vector<ChunkMask> partial_blocks_by_row_;
   std::vector<DecodedRow> queued_rows_;
   std::vector<DecodedRow> running_rows_;
   Handle tasks_;

@@ -241,14 +241,21 @@ bool StripeTransfer::SendNextRequest(uint64_t max_bytes) {
   const ChunkSource& source = sources_[source_index];
   const ChunkId chunk = GetChunkId(run->chunk_index);
   const uint64_t offset = run->first_row * kBlockBytes;
+  const uint64_t block_bytes = request->size_bytes;
+  OmittedBytes& omitted = request->omitted;
+  if (!plan_.IsWholeStripe() && !source.replica) {
+    omitted.head_bytes = assembler_.GetUnneededBytes(run->chunk_index, run->first_row).first;
+    omitted.tail_bytes = assembler_.GetUnneededBytes(run->chunk_index, run->end_row - 1).second;
+    request->size_bytes -= omitted.GetTotalBytes();
+  }
   const auto handle_reply = [this, request](auto response) {
-    return HandleReply(request, response, std::move(response.reply.block_checksums));
+    return HandleReply(request, response, std::move(response.reply));
   };
   environment_.CountEvent(source.replica ? "get.replica_read" : "get.block_request");
   request->trace = TracedRequest(
       context_, source.replica ? RequestTrace::Kind::kReplica : RequestTrace::Kind::kChunk,
       source.holder, source.replica);
-  request->trace.SetRange(run->chunk_index, offset, request->size_bytes);
+  request->trace.SetRange(run->chunk_index, offset + omitted.head_bytes, request->size_bytes);
   if (source.replica) {
     request->call = StartCall(
         environment_, *source.replica,
@@ -261,9 +268,11 @@ bool StripeTransfer::SendNextRequest(uint64_t max_bytes) {
                                                .key = options_.key,
                                                .chunk = chunk,
                                                .offset = offset,
-                                               .size = request->size_bytes,
+                                               .size = block_bytes,
                                                .omits_checksums = !source.block_checksums.empty(),
-                                               .reader_id = options_.reader_id},
+                                               .reader_id = options_.reader_id,
+                                               .unneeded_head_bytes = omitted.head_bytes,
+                                               .unneeded_tail_bytes = omitted.tail_bytes},
                               handle_reply);
   }
   if (!stragglers_.IsCheckScheduled()) stragglers_.ScheduleCheck(GetSilenceMargin());
@@ -275,6 +284,7 @@ StripeTransfer::RequestIterator StripeTransfer::AddRequest(size_t source_index, 
                                                            TimePoint request_time) {
   const auto request = requests_.emplace(requests_.end(), context_, source_index, request_time);
   request->run = run;
+  request->first_row = run.first_row;
   request->size_bytes =
       std::min(run.end_row * kBlockBytes, chunk_size_) - run.first_row * kBlockBytes;
   request->grant.SetSize(request->size_bytes);
@@ -303,13 +313,21 @@ PayloadReceiver StripeTransfer::AcceptPrefix(int chunk_index, const Member& hold
 }
 
 PayloadReceiver StripeTransfer::HandleReply(RequestIterator request, ResponseBase& response,
-                                            std::vector<uint64_t> block_checksums) {
+                                            ReadChunkReply reply) {
   ChunkSource& source = sources_[request->source_index];
   if (response.status.IsOk()) {
     request->trace.RecordReply(response.handshake_time);
     scheduler_.RecordReply(request->request_time, environment_.GetTime());
-    if (block_checksums.size() == GetBlockCount(chunk_size_)) {
-      source.block_checksums = std::move(block_checksums);
+    if (reply.block_checksums.size() == GetBlockCount(chunk_size_)) {
+      source.block_checksums = std::move(reply.block_checksums);
+    }
+    if (OmittedBytes& omitted = request->omitted; reply.omitted) {
+      omitted.head_checksum = reply.omitted->head_checksum;
+      omitted.tail_difference = reply.omitted->tail_difference;
+    } else {
+      // A node of release 0.3.1 sends whole blocks.
+      request->size_bytes += omitted.GetTotalBytes();
+      omitted = {};
     }
     // A replica of the first release ignores the range, and so fails here.
     if (source.block_checksums.empty() || response.payload_size != request->size_bytes) {
@@ -334,10 +352,12 @@ PayloadReceiver StripeTransfer::ReceivePayload(RequestIterator request) {
   if (!buffer.IsOk()) return {};
   const auto checksums = sources_[request->source_index].block_checksums.begin();
   request->progress_time = environment_.GetTime();
-  request->sink =
-      std::make_shared<ChunkSink>(GetChunkId(run.chunk_index), std::move(buffer->bytes),
-                                  std::vector(checksums + run.first_row, checksums + run.end_row),
-                                  run.first_row * kBlockBytes, std::move(buffer->scratch_owner));
+  if (request->omitted.GetTotalBytes() > 0)
+    buffer->bytes = SliceSegments(buffer->bytes, request->omitted.head_bytes, request->size_bytes);
+  request->sink = std::make_shared<ChunkSink>(
+      GetChunkId(run.chunk_index), std::move(buffer->bytes),
+      std::vector(checksums + run.first_row, checksums + run.end_row), run.first_row * kBlockBytes,
+      std::move(buffer->scratch_owner), request->omitted);
   return {request->sink,
           [this, request](Status status) { HandleProgress(request, std::move(status)); },
           [this, request] { HandleProgress(request, std::nullopt); }, context_.buffer_guard};
@@ -361,6 +381,12 @@ void StripeTransfer::HandleProgress(RequestIterator request, std::optional<Statu
     // The row's scratch memory may be gone.
     if (plan_.IsRowComplete(row)) {
       plan_.SetRequested({chunk_index, row, row + 1}, false);
+      continue;
+    }
+    if ((row == request->first_row && request->omitted.head_bytes > 0) ||
+        (row + 1 == request->run.end_row && request->omitted.tail_bytes > 0)) {
+      assembler_.AcceptPartialBlock(chunk_index, row, sink.GetBlockChecksum(row));
+      plan_.MarkDelivered(row, 1U << chunk_index);
       continue;
     }
     assembler_.AcceptBlock(chunk_index, row, sink.GetBlockChecksum(row));

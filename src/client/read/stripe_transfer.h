@@ -86,6 +86,8 @@ class StripeTransfer final : public ScheduledTransfer {
     BlockRun run;             // The blocks that have not been verified yet.
     uint64_t size_bytes = 0;
     uint64_t received_bytes = 0;
+    OmittedBytes omitted;    // Not part of size_bytes.
+    uint32_t first_row = 0;  // Of the whole request.
     // A late request continues, but neither the plan nor the window counts on it.
     bool is_late = false;
     LinkScheduler::Grant grant;
@@ -105,7 +107,7 @@ class StripeTransfer final : public ScheduledTransfer {
   ChunkAvailability GetAvailability() const;
   RequestIterator AddRequest(size_t source_index, const BlockRun& run, TimePoint request_time);
   PayloadReceiver HandleReply(RequestIterator request, ResponseBase& response,
-                              std::vector<uint64_t> block_checksums);
+                              ReadChunkReply reply);
   PayloadReceiver ReceivePayload(RequestIterator request);
   void HandleProgress(RequestIterator request, std::optional<Status> final_status);
   void FailRequest(RequestIterator request, Status status);

@@ -156,7 +156,15 @@ void DataService::HandleReadChunk(const ReadChunkRequest& request,
   }
   Payload payload = MakePayload(buffer, request.offset, request.size);
   const uint64_t payload_size = GetTotalSize(payload.segments);
-  context_.chunks.CountSentBytes(payload_size);
+  ReadChunkReply reply;
+  if (OmittedBytes omitted{request.unneeded_head_bytes, request.unneeded_tail_bytes};
+      omitted.GetTotalBytes() > 0 && omitted.GetTotalBytes() < payload_size) {
+    omitted.ComputeChecksums(request.chunk, request.offset, payload.segments);
+    payload.segments =
+        SliceSegments(payload.segments, omitted.head_bytes, payload_size - omitted.GetTotalBytes());
+    reply.omitted = omitted;
+  }
+  context_.chunks.CountSentBytes(GetTotalSize(payload.segments));
   if (request.size == 0 && request.reader_id != 0)
     readers_.AddReader(request.chunk, request.reader_id);
   if (payload_size > 0 && !request.is_background) {
@@ -166,7 +174,6 @@ void DataService::HandleReadChunk(const ReadChunkRequest& request,
     if (!request.is_fill && request.size != UINT64_MAX)
       replica_router_.RecordSentBytes(request.key, payload_size);
   }
-  ReadChunkReply reply;
   if (!request.omits_checksums) reply.block_checksums = buffer->block_checksums;
   responder.SendReply(reply, std::move(payload), request.is_background);
 }
