@@ -165,6 +165,26 @@ TEST_F(ZoneTest, OutageGivesEachStripeOneSpareChunk) {
   EXPECT_EQ(CountUnreadableObjects(), 0);
 }
 
+using ZoneKnownIssueTest = ZoneTest;
+
+// Until repair has run, the other zones have exactly k chunks of each stripe.
+TEST_F(ZoneKnownIssueTest, GetsDoNotWaitForAPausedNodeEarlyInAnOutage) {
+  constexpr Duration kPauseDuration = 500ms;
+  StartZones(3, 15);
+  CrashZone(0);
+  const auto measure_gets = [&] {
+    const TimePoint start_time = GetNetwork().GetTime();
+    EXPECT_EQ(CountUnreadableObjects(), 0);
+    return GetNetwork().GetTime() - start_time;
+  };
+  const Duration unpaused_duration = measure_gets();
+  SimulatedProcess& paused_process = *GetNode(1).process;
+  paused_process.Pause();
+  const Handle timer = client->process.StartTimer(kPauseDuration, [&] { paused_process.Resume(); });
+  const bool has_waited = measure_gets() > unpaused_duration + kPauseDuration / 2;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_waited), "has_waited");
+}
+
 TEST_F(ZoneTest, FailedNodesAreReplacedWithinTheirZones) {
   StartZones(3, 21);
   for (const size_t index : {0, 1, 3}) GetNode(index).Crash();
