@@ -218,6 +218,9 @@ void ReadOperation::AdvanceState() {
   }
   const bool is_locating =
       options_.locate_chunks && environment_.GetTime() - start_time_ < kLocateTimeout;
+  // Otherwise one silent holder would cost a timeout and two more round trips.
+  if (transfer_ && !transfer_->HasSpareSource(quorum_->GetPendingPositions()))
+    quorum_->AskForSpareChunks(transfer_->GetStripe());
   quorum_->ContinueRead(lacks_chunks || is_locating);
   if (!lacks_chunks) loss_detector_.reset();
   const std::optional<Status> status = transfer_ ? transfer_->GetResult() : destination_status_;

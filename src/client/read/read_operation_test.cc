@@ -54,6 +54,59 @@ TEST_F(ReadOperationTest, HedgesAroundPausedHoldersOnceAndThenAvoidsThem) {
   EXPECT_LT(latency_, 1500us);
 }
 
+TEST_F(ReadOperationTest, AsksForASpareChunkAsSoonAsEveryRemainingHolderIsNeeded) {
+  for (const size_t position : {3, 8}) network_.IsolateAddress(GetMember(position).GetAddress());
+  const std::string value = StoreValue(kSmallSize);
+  for (const size_t position : {3, 8}) network_.HealAddress(GetMember(position).GetAddress());
+  SimulatedClient& client = AddWarmClient();
+  GetMember(0).Pause();
+  const uint64_t block_request_count = network_.GetCounter("get.block_request");
+  EXPECT_EQ(ReadValue(client, value), "hit");
+  EXPECT_LT(latency_, 2200us);
+  EXPECT_EQ(network_.GetCounter("get.block_request"), block_request_count);
+}
+
+TEST_F(ReadOperationTest, AsksNoSuspectedMemberForASpareChunk) {
+  const std::string value = StoreValue(kSmallSize);
+  SimulatedClient& client = AddWarmClient();
+  for (const size_t position : {0, 4, 9}) GetMember(position).Pause();
+  EXPECT_EQ(ReadValue(client, value), "hit");
+  const uint64_t request_count = network_.GetCounter("get.spare_request");
+  EXPECT_EQ(ReadValue(client, value), "hit");
+  EXPECT_EQ(network_.GetCounter("get.spare_request"), request_count + 1);
+}
+
+TEST_F(ReadOperationTest, AsksEveryHolderAtOnceWhileTheGroupHasAChunkSource) {
+  const std::string value = StoreValue(kSmallSize);
+  cluster_.AddNode();
+  cluster_.RestartController(cluster_.GetControllers().front());
+  GetMember(15).Pause();
+  ASSERT_TRUE(network_.RunUntil([&] {
+    const GroupConfiguration configuration = cluster_.GetLatestConfiguration(0);
+    return !configuration.next && !configuration.chunk_sources.empty();
+  }));
+  network_.RunFor(2ms);
+  cluster_.GetControllers().front().Crash();
+  SimulatedClient& client = AddWarmClient();
+  for (const size_t position : {0, 4, 9}) GetMember(position).Pause();
+  EXPECT_EQ(ReadValue(client, value), "hit");
+  EXPECT_LT(latency_, 1500us);
+}
+
+TEST_F(ReadOperationTest, WaitsForTheLastOfKHoldersDoNotRaiseTheReplyTimeout) {
+  const std::string value = StoreValue(kSmallSize);
+  SimulatedClient& client = AddWarmClient();
+  for (const size_t position : {10, 11, 12}) GetMember(position).Crash();
+  for (size_t position = 0; position < 10; ++position) {
+    SimulatedProcess& holder = GetMember(position);
+    holder.Pause();
+    const Handle timer = client.process.StartTimer(300ms, [&] { holder.Resume(); });
+    EXPECT_EQ(ReadValue(client, value), "hit");
+    EXPECT_GE(latency_, 300ms);
+  }
+  EXPECT_LT(client.state.hedge_policy.GetReplyTimeout(), 15ms);
+}
+
 TEST_F(ReadOperationTest, StopsDecodingAfterAHolderResumes) {
   const std::string value = StoreValue(kLargeSize);
   GetMember(2).Pause();

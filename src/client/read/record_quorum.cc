@@ -50,6 +50,11 @@ void RecordQuorum::SendFirstRequests(ReadRequest request) {
   first_request_ = std::move(request);
   int remaining_count =
       peers_.GetConfiguration()->current.quorum_size + state_.tuning.extra_member_count;
+  // Each former member may stand for a slot that lacks its chunk, so the get needs one more holder.
+  if (first_request_.selection && !peers_.GetConfiguration()->chunk_sources.empty()) {
+    ++remaining_count;
+    ++first_request_.selection->extra_chunk_count;
+  }
   // A member that is leaving counts toward only one of the two quorums.
   if (peers_.GetConfiguration()->next) remaining_count = kMaxSlotCount;
   std::vector<size_t> probed_indexes;
@@ -100,6 +105,23 @@ void RecordQuorum::AskPeer(Peer& peer, Peer::State state, ReadRequest request) {
 
 void RecordQuorum::AdoptLatestConfiguration() {
   if (peers_.AdoptLatestConfiguration()) environment_.CountEvent("get.epoch_change");
+}
+
+void RecordQuorum::AskForSpareChunks(const Stripe& stripe) {
+  // A larger chunk takes longer than the round trip that this saves.
+  const std::optional<ChunkSelection>& selection = first_request_.selection;
+  if (!selection || stripe.GetChunkSize() > selection->extra_chunk_max_bytes) return;
+  ReadRequest request = MakeLaterRequest();
+  request.selection = {0, stripe.parity_chunk_count, selection->extra_chunk_max_bytes};
+  request.prefix_bytes = stripe.GetChunkCount() * stripe.GetChunkSize();
+  peers_.AddPeers(GetChunkHolders(*peers_.GetConfiguration()));
+  for (Peer& peer : peers_) {
+    if (peer.state != Peer::State::kUnasked ||
+        state_.health.IsSuspected(environment_, peer.member.address))
+      continue;
+    environment_.CountEvent("get.spare_request");
+    AskPeer(peer, Peer::State::kLate, request);
+  }
 }
 
 void RecordQuorum::AskRemainingPeers() {
@@ -168,10 +190,9 @@ PayloadReceiver RecordQuorum::HandleResponse(Peer& peer, Response<ReadRequest>& 
   if (response.status.IsOk()) {
     state_.scheduler.RecordReply(peer.request_time, peer.response_time,
                                  std::exchange(is_link_idle_, false));
-    if (!state_.health.IsSlow(peer.member.address, peer.response_time)) {
-      max_reply_time_ = std::max(max_reply_time_,
-                                 peer.response_time - peer.request_time - response.handshake_time);
-    }
+    if (reply_times_.size() < kMaxSlotCount &&
+        !state_.health.IsSlow(peer.member.address, peer.response_time))
+      reply_times_.push_back(peer.response_time - peer.request_time - response.handshake_time);
     peer.state = Peer::State::kAnswered;
     peer.configuration = std::move(configuration);
     peer.trace.RecordReply(response.handshake_time);
@@ -350,6 +371,15 @@ std::vector<HeldChunk> RecordQuorum::GetHeldChunks(const Stripe& stripe) const {
   return chunks;
 }
 
+ChunkMask RecordQuorum::GetPendingPositions() const {
+  ChunkMask pending_positions = 0;
+  for (ChunkMask positions = unanswered_positions_; positions != 0; positions &= positions - 1) {
+    const int position = std::countr_zero(positions);
+    if (peers_[position].state == Peer::State::kPending) pending_positions |= 1U << position;
+  }
+  return pending_positions;
+}
+
 uint64_t RecordQuorum::GetExpectedPrefixBytes(const Stripe& stripe) const {
   uint64_t size_bytes = 0;
   for (ChunkMask positions = unanswered_positions_; positions != 0; positions &= positions - 1) {
@@ -399,8 +429,15 @@ void RecordQuorum::ReportOutcome(RecordKind kind) const {
   SendBackgroundNotice(environment_, peer->member.address, ReadOutcomeNotice{key_, kind});
 }
 
-void RecordQuorum::RecordReplyTime() const {
-  if (max_reply_time_ > 0s) state_.hedge_policy.RecordReplyTime(max_reply_time_);
+// A get without a spare chunk waits for its slowest holder. If that wait counted in full, it would
+// raise the timeout, after which more gets would wait longer. See journal/combined-faults.md.
+void RecordQuorum::RecordReplyTime() {
+  constexpr int kMaxTimeOverMedian = 4;
+  if (reply_times_.empty()) return;
+  std::ranges::sort(reply_times_);
+  const Duration time =
+      std::min(reply_times_.back(), kMaxTimeOverMedian * reply_times_[reply_times_.size() / 2]);
+  if (time > 0s) state_.hedge_policy.RecordReplyTime(time);
 }
 
 }  // namespace stripecache

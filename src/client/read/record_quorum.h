@@ -1,6 +1,8 @@
 // Reads a key's record from a quorum, with write-back, and learns which nodes hold its chunks.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <compare>
 #include <functional>
 #include <optional>
@@ -57,13 +59,18 @@ class RecordQuorum {
   // Writes the record back if necessary. While the quorum is incomplete, or `needs_survey`, keeps
   // asking every member and chunk source.
   void ContinueRead(bool needs_survey);
+  // If the chunks of `stripe` are small enough to be extra chunks, requests them from the
+  // unsuspected members and chunk sources that the first requests omitted.
+  void AskForSpareChunks(const Stripe& stripe);
   // Asks all peers again that have no request pending.
   void RepeatSurvey();
 
   std::vector<HeldChunk> GetHeldChunks(const Stripe& stripe) const;
   // Returns the positions in the permutation of the members that still owe their first answer.
   ChunkMask GetUnansweredPositions() const { return unanswered_positions_; }
-  // Returns the bytes of `stripe` that those members will attach.
+  // Returns those of them that have not exceeded the usual reply time.
+  ChunkMask GetPendingPositions() const;
+  // Returns the bytes of `stripe` that the unanswered members will attach.
   uint64_t GetExpectedPrefixBytes(const Stripe& stripe) const;
   // Records that those members are late, and stops expecting them.
   void SuspectUnansweredMembers();
@@ -71,7 +78,7 @@ class RecordQuorum {
   // Returns nothing unless a quorum is answering.
   std::optional<ChunkSurvey> GetSurvey(const Stripe& stripe) const;
   // Tells the hedge policy how long the replies took.
-  void RecordReplyTime() const;
+  void RecordReplyTime();
   // Sends a ReadOutcomeNotice to a peer that has answered, if the first request announced one.
   void ReportOutcome(RecordKind kind) const;
 
@@ -123,7 +130,7 @@ class RecordQuorum {
   GroupFanOut<Peer> peers_;  // Starts with the key's permutation.
   ReadRequest first_request_;
   ChunkMask unanswered_positions_ = 0;
-  Duration max_reply_time_{0};
+  absl::InlinedVector<Duration, kMaxSlotCount> reply_times_;  // Of the first replies.
 
   std::optional<Record> record_;
   ConfigurationPointer record_configuration_;

@@ -77,6 +77,12 @@ bool StripeTransfer::HasEnoughSources() const {
          plan_.CanComplete(GetAvailability());
 }
 
+bool StripeTransfer::HasSpareSource(ChunkMask timely_chunks) const {
+  return result_ || !plan_.IsWholeStripe() || plan_.IsComplete() ||
+         std::popcount(sources_.GetRequestableChunks() | (expected_chunks_ & timely_chunks)) >
+             options_.stripe.data_chunk_count;
+}
+
 uint64_t StripeTransfer::GetProgress() const {
   const uint64_t position = scheduler_.GetDeliveredBytes();
   const uint64_t new_bytes = position - std::exchange(sampled_position_, position);

@@ -69,6 +69,9 @@ class StripeTransfer final : public ScheduledTransfer {
   // Returns the result once the transfer has ended.
   const std::optional<Status>& GetResult() const { return result_; }
   bool HasEnoughSources() const;
+  // Returns false if the transfer reads the whole stripe, and would lack sources without any one of
+  // its holders. Of the expected chunks, only `timely_chunks` count.
+  bool HasSpareSource(ChunkMask timely_chunks) const;
   // Returns a number that changes as bytes arrive, for this transfer or for those ahead of it.
   uint64_t GetProgress() const;
 
