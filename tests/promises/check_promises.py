@@ -39,6 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("directory", type=Path, help="a new directory for the record and the logs")
     parser.add_argument("--seed", type=int, default=1, help="of the calls and the faults")
     parser.add_argument("--phases", nargs="*", choices=PHASES, default=PHASES, help="in order")
+    parser.add_argument("--nodes", type=int, default=40, help="initially, in 10 racks")
     parser.add_argument("--memory-mb", type=int, default=350, help="of each node")
     parser.add_argument("--scale-divisor", type=int, default=1, help="of the sizes, 1 to 64 MB")
     parser.add_argument("--in-use-share", type=float, default=0.2, help="of the capacity")
@@ -100,7 +101,9 @@ def main() -> int:
     write_pattern(directory / "pattern", arguments.seed)
     executable = Path(stripecache.__file__).resolve().parents[2] / "bin" / "stripecache"
     deployment = Deployment(executable, directory, arguments.seed, arguments.scale_divisor)
-    scenario = Scenario(deployment, arguments.memory_mb * 10**6, arguments.in_use_share)
+    scenario = Scenario(
+        deployment, arguments.nodes, arguments.memory_mb * 10**6, arguments.in_use_share
+    )
     scenario.run_phases(arguments.phases)
     (directory / "events.json").write_text(json.dumps([scenario.events, deployment.exit_times]))
 

@@ -15,7 +15,6 @@ from typing import Any
 from deployment import HOST_COUNT, Deployment
 from record import IN_USE_PREFIX, RESERVED_PREFIX, TEAM_PREFIXES, load_calls
 
-NODE_COUNT = 40
 PARITY_COUNT = 3
 MEAN_STORED_SIZE = 13e6
 MIXED_WORKER_COUNT = 12
@@ -23,11 +22,13 @@ REPAIR_TIMEOUT = 90
 
 
 class Scenario:
-    def __init__(self, deployment: Deployment, memory_bytes: int, in_use_share: float) -> None:
-        self.deployment, self.memory_bytes = deployment, memory_bytes
+    def __init__(
+        self, deployment: Deployment, node_count: int, memory_bytes: int, in_use_share: float
+    ) -> None:
+        self.deployment, self.node_count, self.memory_bytes = deployment, node_count, memory_bytes
         self.random = random.Random(deployment.seed)
         # The stored bytes of a full cache, before coding.
-        self.capacity = NODE_COUNT * (memory_bytes - 25e6) / 1.4
+        self.capacity = self.node_count * (memory_bytes - 25e6) / 1.4
         object_count = self.capacity * deployment.scale_divisor / MEAN_STORED_SIZE
         self.stable_keys = {
             "finance": [f"{RESERVED_PREFIX}stable/{i}" for i in range(int(object_count * 0.05))],
@@ -35,7 +36,7 @@ class Scenario:
         }
         self.quota = int(self.capacity * 0.08)
         self.backfill_rate = self.quota / 5
-        self.running_nodes = list(range(NODE_COUNT))
+        self.running_nodes = list(range(self.node_count))
         self.mixed_workers: list[str] = []
         self.counts: Counter[str] = Counter()
         self.failures: list[str] = []
@@ -47,7 +48,7 @@ class Scenario:
 
     def run_phases(self, phases: list[str]) -> None:
         deployment = self.deployment
-        deployment.start_cluster(NODE_COUNT, self.memory_bytes)
+        deployment.start_cluster(self.node_count, self.memory_bytes)
         reserve = int(self.capacity * 0.2)
         deployment.run_command("namespace", "create", RESERVED_PREFIX, f"--reserve={reserve}")
         deployment.run_command("namespace", "create", "backfill/", f"--quota={self.quota}")
@@ -160,10 +161,10 @@ class Scenario:
             time.sleep(0.3)
 
     def add_nodes(self) -> None:
-        node_count = len(self.deployment.read_description()["nodes"])
-        self.deployment.run_cluster_command("add", f"--nodes={NODE_COUNT // 10}")
-        self.running_nodes += range(node_count, node_count + NODE_COUNT // 10)
-        self.counts["node join"] += NODE_COUNT // 10
+        first_index = len(self.deployment.read_description()["nodes"])
+        self.deployment.run_cluster_command("add", f"--nodes={self.node_count // 10}")
+        self.running_nodes += range(first_index, first_index + self.node_count // 10)
+        self.counts["node join"] += self.node_count // 10
 
     def kill_rack(self) -> None:
         nodes = self.deployment.read_description()["nodes"]
