@@ -13,6 +13,7 @@ import os
 import random
 import re
 import signal
+import sys
 import threading
 import time
 from collections import Counter, OrderedDict, deque
@@ -21,8 +22,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from runner import Cluster, start_cluster, wait_until
+from runner import BUILD_DIRECTORY, Cluster, start_cluster, wait_until
 
+sys.path.append(str(BUILD_DIRECTORY / "python"))
 import stripecache
 
 MIB = 2**20
