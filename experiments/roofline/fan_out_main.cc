@@ -1,17 +1,20 @@
-// A lower bound for the CPU time of a small get: the same wakeups and TCP messages, but no
-// protocol, index or checksum. See journal/cpu-per-message.md.
+// A lower bound for the CPU time and the latency of a small get: the same wakeups and TCP messages,
+// but no protocol, index or checksum. See journal/cpu-per-message.md.
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <csignal>
 #include <deque>
 #include <numeric>
 #include <random>
+#include <span>
 #include <thread>
 
 #include "common/bytes.h"
@@ -25,6 +28,7 @@ using Clock = std::chrono::steady_clock;
 constexpr int kServerCount = 200;
 constexpr int kClientCount = 16;
 constexpr int kDataChunkCount = 4;
+constexpr int kSpareServerCount = 2;
 constexpr uint32_t kRecordBytes = 128;
 // A quarter of the mean value of the `scaled` profile.
 constexpr uint32_t kChunkBytes = 15 * kKiB;
@@ -69,7 +73,10 @@ struct ProbeOptions {
   }
 }
 
-[[noreturn]] void RunClient(const std::vector<Address>& addresses, const ProbeOptions& options) {
+// Makes one call for each of `latencies`, which omit the wait for the previous call, and end when
+// at most kSpareServerCount replies have not started.
+[[noreturn]] void RunClient(const std::vector<Address>& addresses, const ProbeOptions& options,
+                            std::span<Duration> latencies) {
   std::vector<FileDescriptor> sockets;
   for (const Address& address : addresses) {
     pollfd event{sockets.emplace_back(*StartConnection(address)).Get(), POLLOUT};
@@ -79,9 +86,9 @@ struct ProbeOptions {
   std::exponential_distribution<> gap_seconds(1.0 * options.calls_per_second / kClientCount);
   std::string buffer(kChunkBytes, '\0');
   TimePoint start_time = Clock::now();
-  for (int count = options.calls_per_second * options.duration_seconds / kClientCount; count > 0;
-       --count) {
+  for (Duration& latency : latencies) {
     start_time += std::chrono::duration_cast<Duration>(gap_seconds(random) * 1s);
+    const TimePoint call_time = std::max(start_time, Clock::now());
     std::this_thread::sleep_until(start_time);
     std::vector<pollfd> events;
     int64_t missing_bytes = 0;
@@ -92,9 +99,14 @@ struct ProbeOptions {
       events.push_back({sockets[index].Get(), POLLIN});
       missing_bytes += size_bytes;
     }
+    std::vector<bool> is_silent(events.size(), true);
     while (missing_bytes > 0 && poll(events.data(), events.size(), -1) > 0) {
-      for (const pollfd& event : events) {
-        if (event.revents != 0) missing_bytes -= recv(event.fd, buffer.data(), buffer.size(), 0);
+      for (size_t index = 0; index < events.size(); ++index) {
+        if (events[index].revents == 0) continue;
+        missing_bytes -= recv(events[index].fd, buffer.data(), buffer.size(), 0);
+        is_silent[index] = false;
+        if (latency == 0s && std::ranges::count(is_silent, true) <= kSpareServerCount)
+          latency = Clock::now() - call_time;
       }
     }
   }
@@ -129,7 +141,16 @@ void RunProbe(const ProbeOptions& options) {
         StartProcess([&] { RunServer(listener.socket.Get(), options.delay_microseconds * 1us); }));
   }
   std::vector<pid_t> clients(kClientCount);
-  for (pid_t& pid : clients) pid = StartProcess([&] { RunClient(addresses, options); });
+  const size_t call_count =
+      std::max(options.calls_per_second * options.duration_seconds / kClientCount, 1);
+  void* memory = mmap(nullptr, kClientCount * call_count * sizeof(Duration), PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  CHECK(memory != MAP_FAILED);
+  const std::span latencies(static_cast<Duration*>(memory), kClientCount * call_count);
+  for (size_t index = 0; index < clients.size(); ++index) {
+    clients[index] = StartProcess(
+        [&] { RunClient(addresses, options, latencies.subspan(index * call_count, call_count)); });
+  }
   const auto get_time_per_call = [&](const std::vector<pid_t>& pids) {
     return std::transform_reduce(pids.begin(), pids.end(), 0.0, std::plus(),
                                  WaitForCpuMicroseconds) /
@@ -139,6 +160,9 @@ void RunProbe(const ProbeOptions& options) {
   for (const pid_t pid : servers) kill(pid, SIGKILL);
   fmt::print("CPU time per call: {:.0f} us in clients, {:.0f} us in servers\n", client_time,
              get_time_per_call(servers));
+  std::ranges::sort(latencies);
+  fmt::print("Latency: p50 {} us, p99 {} us\n", latencies[latencies.size() / 2] / 1us,
+             latencies[latencies.size() * 99 / 100] / 1us);
 }
 
 }  // namespace
@@ -146,7 +170,7 @@ void RunProbe(const ProbeOptions& options) {
 
 int main(int argument_count, char** arguments) {
   stripecache::ProbeOptions options;
-  CLI::App app("Measures the CPU time of asking 200 idle processes for small replies");
+  CLI::App app("Measures the CPU time and latency of asking 200 idle processes for small replies");
   app.add_option("--rate", options.calls_per_second)->check(CLI::PositiveNumber);
   app.add_option("--seconds", options.duration_seconds)->check(CLI::PositiveNumber);
   app.add_option("--asked", options.asked_server_count)->check(CLI::Range(1, 200));
