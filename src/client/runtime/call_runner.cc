@@ -120,6 +120,8 @@ Result<std::unique_ptr<CallRunner::ProcessState>> CallRunner::CreateProcessState
   std::shared_ptr<LoopPool> loops = shared_loops.lock();
   if (loops == nullptr) {
     ClientTuning tuning = tuning_;
+    tuning.is_link_encrypted =
+        !is_local && loop_options.credentials.GetTls().GetOptions().mode != TlsMode::kOff;
     // No link leads to a cluster on this host, so its window only bounds the bytes in the sockets.
     if (is_local) {
       tuning.share_link = false;

@@ -46,7 +46,9 @@ struct ClientState {
         uploads(environment, host_table ? &host_table->uplink : nullptr, tuning.fixed_window_bytes,
                 scheduler),
         read_admission(environment, scheduler),
-        write_admission(environment, uploads.GetLink()) {}
+        write_admission(environment, uploads.GetLink()) {
+    scheduler.SetEncrypted(tuning.is_link_encrypted);
+  }
 
   NameResolver seeds;  // Replaced only before the first operation.
   const Duration timeout;

@@ -15,6 +15,8 @@ struct ClientTuning {
   int extra_member_count = 2;
   // Unset: learned. No fixed window suits more than one link, so it is only for comparisons.
   std::optional<uint64_t> fixed_window_bytes;
+  // Whether the connections that cross the link start with TLS. It follows from the TLS options.
+  bool is_link_encrypted = false;
   // Whether the processes of a host share one schedule. See journal/host-schedule.md.
   bool share_link = true;
   // Whether gets use the host cache.

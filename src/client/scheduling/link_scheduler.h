@@ -64,6 +64,7 @@ class LinkScheduler {
                 const LinkScheduler* opposite = nullptr);
 
   const LinkWindow& GetWindow() const { return window_; }
+  void SetEncrypted(bool is_encrypted) { window_.SetEncrypted(is_encrypted); }
   // Returns the bytes of this process.
   uint64_t GetOutstandingBytes() const { return outstanding_bytes_; }
   bool IsLinkIdle() const {

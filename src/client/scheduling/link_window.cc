@@ -41,6 +41,9 @@ constexpr Duration kShortQueueTime = 400us;
 constexpr uint64_t kRepliesPerShortQueue = 16;
 constexpr uint64_t kProcessingStepBytes = 32 * kKiB;
 constexpr uint64_t kMaxProcessingBytes = 768 * kKiB;
+// With TLS, about this many more bytes wait for the cipher, and not in the switch. See
+// journal/tls-window.md.
+constexpr uint64_t kCipherBytes = 384 * kKiB;
 
 // Limits on the bytes that wait in senders, for a core or for TCP's own window.
 // Senders within kMaxLocalRoundTrip get none: they catch up in a burst that no pace can limit.
@@ -69,10 +72,15 @@ uint64_t LinkWindow::GetMaxQueueSize() const {
                                       ToSeconds(kFastLinkQueueDelay));
 }
 
+uint64_t LinkWindow::GetMaxProcessingSize() const {
+  return kMaxProcessingBytes + (is_encrypted_ ? kCipherBytes : 0);
+}
+
 // Larger requests arrive as bursts, and leave more of the window unused between them.
 uint64_t LinkWindow::GetRequestSize(uint64_t window_bytes) const {
   const uint64_t max_bytes = std::max(
-      std::max(256 * kKiB + processing_bytes_ / kMinRequestCount, stall_bytes_ / 16),
+      std::max(256 * kKiB + std::min(processing_bytes_, kMaxProcessingBytes) / kMinRequestCount,
+               stall_bytes_ / 16),
       fixed_bytes_ ? kMaxRequestBytes : std::min(GetTransferSize(kRequestTime), kMaxRequestBytes));
   return std::clamp(window_bytes / kMinRequestCount, kBlockBytes, max_bytes) / kBlockBytes *
          kBlockBytes;
@@ -81,7 +89,7 @@ uint64_t LinkWindow::GetRequestSize(uint64_t window_bytes) const {
 void LinkWindow::SetAllowance(const Allowance& allowance) {
   if (allowance.stall_bytes <= kMaxStallBytes) stall_bytes_ = allowance.stall_bytes;
   if (allowance.sender_bytes <= kMaxSenderBytes) sender_bytes_ = allowance.sender_bytes;
-  if (allowance.processing_bytes <= kMaxProcessingBytes)
+  if (allowance.processing_bytes <= GetMaxProcessingSize())
     processing_bytes_ = allowance.processing_bytes;
 }
 
@@ -110,7 +118,7 @@ void LinkWindow::RecordIdleRoundTrip(Duration delay) {
 void LinkWindow::RecordBackloggedReply(Duration delay) {
   // On a slower link, the queue of kMaxQueueDelay covers that time.
   const uint64_t excess_bytes = std::max(GetTransferSize(kMaxQueueDelay), kMiB) - kMiB;
-  const uint64_t max_bytes = IsLongPath() ? 0 : std::min(excess_bytes, kMaxProcessingBytes);
+  const uint64_t max_bytes = IsLongPath() ? 0 : std::min(excess_bytes, GetMaxProcessingSize());
   if (delay - round_trip_time_ >= kShortQueueTime) {
     processing_bytes_ -=
         std::min(processing_bytes_, kProcessingStepBytes / (kRepliesPerShortQueue - 1));
@@ -152,9 +160,10 @@ void LinkWindow::UpdateStallBytes(uint64_t size_bytes, Duration gap) {
   stall_bytes_ -= stall_bytes_ * std::min(gap, kStallGrowthTime) / kStallDecayTime;
   stall_bytes_ += window_bytes * std::min(idle_time, kStallGrowthTime) / kStallGrowthTime;
   // Local senders all answer at once after a stall, so the switch has to buffer the whole window.
-  const uint64_t max_bytes = round_trip_time_ <= kMaxLocalRoundTrip
-                                 ? std::min(GetMaxQueueSize() + kMaxProcessingBytes, kMaxStallBytes)
-                                 : kMaxStallBytes;
+  const uint64_t max_bytes =
+      round_trip_time_ <= kMaxLocalRoundTrip
+          ? std::min(GetMaxQueueSize() + GetMaxProcessingSize(), kMaxStallBytes)
+          : kMaxStallBytes;
   stall_bytes_ = std::min(stall_bytes_, max_bytes);
 }
 

@@ -36,6 +36,9 @@ class LinkWindow {
   LinkWindow(std::optional<uint64_t> fixed_bytes, bool is_uplink)
       : fixed_bytes_(fixed_bytes), is_uplink_(is_uplink) {}
 
+  // With `is_encrypted`, the allowance for processing may also cover the time of the cipher.
+  void SetEncrypted(bool is_encrypted) { is_encrypted_ = is_encrypted; }
+
   uint64_t GetSize() const { return fixed_bytes_.value_or(GetPacedSize() + sender_bytes_); }
   Allowance GetAllowance() const { return {stall_bytes_, sender_bytes_, processing_bytes_}; }
   // Takes that of the process that has last used the link. Ignores parts that are out of range.
@@ -97,6 +100,7 @@ class LinkWindow {
   // Isolated stalls leave stall_bytes_ below size_bytes_, and so cannot overflow the switch's
   // buffer.
   uint64_t GetPacedSize() const { return std::max(size_bytes_ + processing_bytes_, stall_bytes_); }
+  uint64_t GetMaxProcessingSize() const;
   // `gap` is the time without a delivery that `size_bytes` have ended.
   void UpdateStallBytes(uint64_t size_bytes, Duration gap);
   void EndRound();
@@ -106,6 +110,7 @@ class LinkWindow {
 
   const std::optional<uint64_t> fixed_bytes_;
   const bool is_uplink_;
+  bool is_encrypted_ = false;
   uint64_t size_bytes_ = 512 * kKiB;
   uint64_t stall_bytes_ = 0;
   uint64_t sender_bytes_ = 0;

@@ -116,6 +116,23 @@ TEST_F(LinkWindowTest, ProcessingAllowanceFollowsTheShareOfRepliesWithAShortQueu
   EXPECT_LT(window_.GetSize(), normal_bytes + 64 * kKiB);
 }
 
+TEST_F(LinkWindowTest, EncryptionRaisesTheAllowanceButNotTheRequestSize) {
+  bytes_per_microsecond_ = 1250;
+  SetRoundTripTime(100us);
+  DeliverWindows(50);
+  const uint64_t normal_bytes = window_.GetSize();
+  RecordBackloggedReplies(/*replies_per_short_queue=*/1);
+  const uint64_t plain_bytes = window_.GetSize();
+  const uint64_t plain_request_bytes = window_.GetRequestSize(plain_bytes);
+  window_.SetEncrypted(true);
+  RecordBackloggedReplies(/*replies_per_short_queue=*/1);
+  EXPECT_EQ(window_.GetSize(), plain_bytes + 384 * kKiB);
+  EXPECT_EQ(window_.GetRequestSize(window_.GetSize()), plain_request_bytes);
+  RecordBackloggedReplies(/*replies_per_short_queue=*/100);
+  RecordBackloggedReplies(/*replies_per_short_queue=*/100);
+  EXPECT_LT(window_.GetSize(), normal_bytes + 64 * kKiB);
+}
+
 TEST_F(LinkWindowTest, SlowLinkGetsNoProcessingAllowance) {
   bytes_per_microsecond_ = 125;
   SetRoundTripTime(100us);

@@ -38,6 +38,7 @@ class ByteStream {
 
   // The rest matters only for TLS; see tls/tls_stream.h.
 
+  virtual bool IsEncrypted() const { return false; }
   // Marks the end of the output, if that needs no waiting. The caller shuts down the socket.
   virtual void EndOutput() {}
   // Returns the bytes that have left the socket, but that no read has returned.

@@ -97,7 +97,7 @@ Status Connection::ConvertReadError(Status error) const {
 void Connection::UpdateReceiveThreshold() {
   const size_t frame_bytes = parser_.GetRemainingData().body_size;
   const int size_bytes = context_.receive_rate.ChooseThreshold(
-      frame_bytes - std::min(frame_bytes, stream_->GetUndecodedBytes()));
+      frame_bytes - std::min(frame_bytes, stream_->GetUndecodedBytes()), stream_->IsEncrypted());
   if (std::exchange(receive_threshold_bytes_, size_bytes) != size_bytes)
     SetReceiveThreshold(socket_->Get(), size_bytes);
 }

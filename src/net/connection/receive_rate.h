@@ -22,9 +22,12 @@ class ReceiveRate {
     recent_bytes_ = size_bytes + recent_bytes_ * kTimeConstant / (kTimeConstant + elapsed_time);
   }
 
-  // Returns a value from 1 to max(frame_bytes, 1).
-  int ChooseThreshold(uint64_t frame_bytes) const {
-    const uint64_t size_bytes = std::min({frame_bytes, recent_bytes_, kMaxThresholdBytes});
+  // Returns a value from 1 to max(frame_bytes, 1). With `is_encrypted` it is lower, so that the
+  // start of a frame is decrypted while the rest arrives. See journal/tls-window.md.
+  int ChooseThreshold(uint64_t frame_bytes, bool is_encrypted = false) const {
+    uint64_t size_bytes = std::min({frame_bytes, recent_bytes_, kMaxThresholdBytes});
+    if (is_encrypted)
+      size_bytes = std::min(size_bytes, std::max(recent_bytes_ / 4, 2 * kMinThresholdBytes));
     return size_bytes < kMinThresholdBytes ? 1 : static_cast<int>(size_bytes);
   }
 

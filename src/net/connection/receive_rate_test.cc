@@ -22,6 +22,14 @@ TEST(ReceiveRateTest, ThresholdFollowsTheRateAndNeverExceedsTheFrame) {
   EXPECT_EQ(SimulateLink(1e10).ChooseThreshold(0), 1);
 }
 
+TEST(ReceiveRateTest, EncryptedFrameWakesTheLoopSoonerButNotForEachBurst) {
+  constexpr bool kIsEncrypted = true;
+  EXPECT_EQ(SimulateLink(12.5e6).ChooseThreshold(kMiB, kIsEncrypted), 1);
+  EXPECT_EQ(SimulateLink(0.4e9).ChooseThreshold(kMiB, kIsEncrypted), 128 * kKiB);
+  EXPECT_NEAR(SimulateLink(4e9).ChooseThreshold(kMiB, kIsEncrypted), 500'000, 60'000);
+  EXPECT_EQ(SimulateLink(1e10).ChooseThreshold(100'000, kIsEncrypted), 100'000);
+}
+
 TEST(ReceiveRateTest, IdlenessEndsTheThreshold) {
   ReceiveRate rate = SimulateLink(1e10);
   rate.RecordBytes(TimePoint(1s), kKiB);

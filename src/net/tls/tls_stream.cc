@@ -144,6 +144,7 @@ class TlsStream final : public ByteStream {
     tcp_->ReplaceDescriptor(socket);
   }
 
+  bool IsEncrypted() const override { return true; }
   void EndOutput() override {
     std::ignore = RunWithOpenSsl([&]() -> Result<size_t> {
       if (IsEstablished() && unsent_output_.empty()) SendAlert(SSL_AD_CLOSE_NOTIFY);
