@@ -83,6 +83,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [One schedule for a host](host-schedule.md): Processes share one order and window through a System V segment.
 - [Stalls, slow senders and long paths](stalls-and-long-paths.md): The window grows while the link idles although the window is full.
 - [A window that covers processing](processing-allowance.md): The window grows by up to 768 KiB for decryption and busy cores.
+- [The window with TLS](tls-window.md): It grows by 384 KiB more, and a frame is decrypted while it arrives.
 - [Slow and distant links](slow-and-distant-links.md): Sets avoid a node whose uploads are late, and distant readers send smaller bursts.
 - [The messages of a get](get-messages.md): Only a lone get uses larger requests, and notices share packets.
 - [One copy of each value for a host](host-cache.md): One `memfd` supplies the bytes, and every get still asks a quorum.

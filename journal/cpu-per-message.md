@@ -70,6 +70,39 @@ On that loaded machine, the tail is therefore the wait of 216 processes for core
 Running small reads and writes inside the iteration, instead of [queueing each](connection-ownership.md#options), lowered the clients' share of the CPU time from 27.4, 27.5 and 27.6% to 27.1, 27.3 and 27.0%, with no visible change in latency.
 On links, with I/O threads, it raised the get p50 in all three rounds: 22.6, 18.9 and 13.8 ms against 22.0, 14.0 and 12.6. It was not adopted.
 
+### Against release 0.3.1
+
+The get p50 of `scaled` under faults is [4 to 7% above that of 0.3.1](measurements-0.4.0.md#the-release-candidate). **It was not restored.** Three rounds on the 32-core machine selected variants by an environment variable, with 300 MB of objects
+and 10,000 gets each. Only the first was undisturbed throughout. A dash is a run with 3 s or more of steal time. No get failed, missed or was wrong.
+
+| variant | get p50, ms | get p99, ms | CPU us for each call |
+| --- | --- | --- | --- |
+| release 0.3.1 | 1.413, -, 1.309 | 2.49, -, 2.83 | 3,085, -, 3,012 |
+| this release | 1.494, -, - | 2.53, -, - | 3,162, -, - |
+| `transfer_threads=0` | 1.446, 1.360, 1.345 | 3.02, 2.78, 2.67 | 3,165, 3,047, 2,941 |
+| *early*: a caller that takes the idle loop sends its requests before it polls | 1.448, -, - | 2.64, -, - | 3,243, -, - |
+| *inline*: without active I/O threads, transfers under 32 KiB run inside the iteration | 1.503, -, - | 3.35, -, - | 3,105, -, - |
+| both | 1.498, 1.345, - | 3.51, 3.55, - | 3,222, 2,972, - |
+| **the probe,** until the tenth of 12 replies (steal time not recorded) | **0.940, 0.937, 0.891** | **1.31, 1.31, 1.23** | 1,256, 1,288, 1,153 |
+
+Of the 81 us in the first round, 48 disappear without transfer threads. They are the queued reads and writes, the choice of a loop and the meter of its utilization, which [gave one process 1.6 times the throughput](connection-ownership.md). The other 35 us remain in both rounds that compare it with 0.3.1.
+No single cause was found for those. In simultaneous profiles of both releases, the nodes had the same distribution of system calls, and 5% fewer samples. The client's profile is flat: its largest class, `Connection`, has 4%, and `malloc` and `free` have 5%.
+Since 0.3.1, a get also passes the host cache's layer and the phase tracer, and writes a notice of its outcome, each with cold caches.
+
+To compare variants on the loaded development machine, one run switched between them every 200 ms, so that all had the same noise. It had 64 nodes and 150 gets/s in each process.
+
+| run; gets for each cell | unchanged: p50; p99 in us | variant |
+| --- | --- | --- |
+| *early*; 2,700 | 1,449; 6,185 and 1,482; 6,485 | 1,457; 7,372 and 1,452; 6,751 |
+| *early*; 8,100 | 1,682; 7,979 | 1,650; 8,560 |
+| *inline*, in the same run | | 1,907; 20,206 |
+| *early*, but with queued writes; 10,000 | 1,971; 10,122 and 1,905; 9,531 | 1,940; 10,743 and 1,915; 10,204 |
+
+*Early* gains up to 3% of the p50, and had a higher p99 in all six comparisons. The probable cause is that the unread replies include those that would have cleared a node's suspicion. *Inline* is worse, against the guess that the queue is pure overhead:
+probably a second caller cannot send its requests while an iteration runs. Neither was adopted.
+
+**The limit.** The target p99 of 2.0 ms is 1.5 times the probe's, which has no paused node, set or maintenance. The product's p50 is already 1.6 times the probe's, and its p99 1.9 times.
+
 ## On a link
 
 One host reads 80% of 10 Gbit/s from 16 nodes, without TLS, in requests of 256 KiB. One run each, in seconds for each GB:

@@ -120,7 +120,18 @@ A read of at least one record needs no `MSG_PEEK`: ciphertext of the requested s
 
 **The risk** is that nonces, key updates and alerts are now our code, and no fix of libssl reaches them. The handshake, certificates and ciphers are still OpenSSL's. The tests run both roles and all three suites against libssl,
 with split, padded, altered, replayed, missing, oversized and truncated records, key updates in both directions, and alerts. The fuzzer has run only on seeded random input. Secrets are wiped when they are replaced or freed.
-One deviation is known: a KeyUpdate with an invalid request gets `unexpected_message` instead of `illegal_parameter`. A KeyUpdate that the peer requests is sent with the next data, as RFC 8446 allows.
+A KeyUpdate that the peer requests is sent with the next data, as RFC 8446 allows.
+
+A second reading against RFC 8446 found no defect in nonces, sequence numbers, the limit on records for each key, or the use of unauthenticated bytes. A record is decrypted into the caller's buffer before its tag is checked,
+but no byte is reported until then, and a failure zeroes them. That had no test, and now has one. The reading found three deviations, all of which need a peer that holds the keys:
+
+| input | before | now |
+| --- | --- | --- |
+| a KeyUpdate with an unknown request, or with a wrong size | `unexpected_message` | `illegal_parameter`, or `decode_error` |
+| an alert that does not have 2 bytes | no alert, and an error that claimed that the peer had sent `decode_error` | `decode_error`, or `unexpected_message` if it is empty |
+| `user_canceled` between two fragments of a handshake message | ignored | `unexpected_message` |
+
+libssl cannot send such records, so those tests encrypt them with its traffic secret and our own cipher.
 
 ## A pre-shared key for the cluster
 
