@@ -1,0 +1,2 @@
+add_executable(combined_faults_experiment combined_faults_main.cc)
+target_link_libraries(combined_faults_experiment PRIVATE stripecache_simulation)
