@@ -168,6 +168,8 @@ def main() -> None:
     parser.add_argument("--capacity-multiple", type=float, default=5)
     arguments = parser.parse_args()
     parameters = Parameters(**json.loads(os.environ["BENCH_PARAMETERS"]))
+    if parameters.max_size_bytes != 64 * parameters.min_size_bytes:
+        parser.error("bench's --max-size must be 64 times its --min-size")
     if not 0 < arguments.backfill_hosts < len(parameters.host_namespaces):
         parser.error("--backfill-hosts must be at least 1, and less than bench's --client-hosts")
     print(json.dumps(measure_backfill(parameters, arguments)))
