@@ -133,6 +133,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 
 - [Results of the long checks](long-checks.md)
 - [Defects that the checks found](defects-found-by-checks.md)
+- [The faults of release 0.3.1, run again](faults-of-0.3.1.md)
 - [Checks that were weaker than their promise](weakened-checks.md)
 - [A mutation was no longer detected](undetected-mutation.md)
 - [The simulator did not recognize a repeated proposal](simulator-repeated-proposal.md)
