@@ -63,6 +63,14 @@ Together they fill 3 to 4% more of a link whose hosts are short of cores, and ra
 
 Five alternating open-loop pairs at 70% on the development machine, at a load near 100, settled nothing. The p99 was 2.6, 7.7, 5.7, 7.0 and 6.0 s before, and 4.6, 5.9, 5.8, 5.6 and 5.3 s after.
 
+Six more rounds of that open loop at 80% on the 32-core machine had 20 to 165 s of steal time in each run, and four timed out before the new variant had finished. **So the gain in the open-loop p99 has no undisturbed measurement here.**
+
+| the two complete rounds | p99 | p99 up to 4 MiB | steal time, s |
+| --- | --- | --- | --- |
+| plain text | 2,020, 1,024 | 68, 23 | 20, 20 |
+| TLS, before | 6,534, 3,876 | 44, 33 | 68, 22 |
+| TLS | 4,809, 2,712 | 38, 30 | 33, 21 |
+
 ## The limit
 
 What remains is OpenSSL 3.0's AES-GCM on cores that four hosts, 32 nodes and their links share: 0.5 to 0.6 of the 1.0 s/GB that TLS adds. The rest is the copy that replaces the node's `splice`, with the socket's pages, and the cost for each message.
