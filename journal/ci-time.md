@@ -27,6 +27,18 @@ The sanitizer builds ended only after 1,051 and 1,492 s, because each daemon of 
 30 minutes, so **it missed the goal**. The thread sanitizer had by then spent 9,600 s in unit tests, and the longest were the simulator's scripted executions, up to over 350 s each.
 They have one thread, so that build now omits them. A run from empty directories has not been timed since.
 
+## The critical path at 32 minutes
+
+A later run from empty directories took 32 minutes. The address sanitizer's build ends last, and its stage then ran the unit tests and the integration tests one after the other:
+
+| part | measured, at a load of 70 to 200 | estimate on 16 cores |
+| --- | --- | --- |
+| unit tests | The simulator's tests take 950 s in the release build, of 1,050 s in all. Twelve seeds took 96 CPU-seconds with the sanitizer, and 9.6 without. | up to 9 minutes |
+| integration tests, on five workers | INTEGRATION | less, but they mostly wait |
+
+The two now run concurrently, which should save most of the shorter one. The thread sanitizer's integration tests could already overlap those unit tests.
+**The whole run has not been timed since.** By the same factor of ten, the longest simulation takes up to 440 s of its timeout of 900 s.
+
 ## Rejected
 
 A release build costs 60 CPU-minutes, so compilation was the first suspect.
@@ -35,8 +47,10 @@ A release build costs 60 CPU-minutes, so compilation was the first suspect.
 | --- | --- |
 | precompiled standard, Abseil and spdlog headers | 15 to 24% on two files |
 | `-O1` | 15 to 21% |
+| the same precompiled headers and GoogleMock's, only with the address sanitizer | 7 to 14% on three files, for 175 MB in each target |
+| `--param=ggc-min-heapsize=524288`, which gave identical object files | 8% on ten random files, and 4% with the address sanitizer |
 
-Neither saves enough to be worth a build that differs from the released one.
+None saves enough to be worth a build that differs from the released one. clang-tidy spent 7 of 19 s on one file in parsing, and no check took a tenth of the rest, so only dropping checks would shorten it.
 
 ## Wrong guesses
 
