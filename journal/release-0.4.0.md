@@ -15,6 +15,7 @@ The steps were the reload, `upgrade finalize`, `tls = required`, named tokens, `
 | 3 | 4,367 | 970 | 1,115 | 266 | 137 |
 | 4 | 3,540 | 788 | 900 | 215 | 100 |
 | 5 | 7,161 | 1,589 | 1,815 | 432 | 247 |
+| 3, to `7d301985` | 2,176 | 482 | 540 | 125 | 104 |
 
 No call missed, failed or returned a wrong or stale value, apart from the Redis client's reconnections at the gateway's restarts. At the end, every key that was still listed had its value.
 Nodes paused for 36 to 91 ms in the first run's reload, and for up to 586 ms at a load of 160.

@@ -114,7 +114,8 @@ The client's survey showed 2 chunks in the zone that had returned, and 3 in the 
 4. The round frees that copy as a duplicate. The stripe depends on zone 1 until the other chunk has moved.
 
 A survey now judges a stripe without its duplicates, and a duplicate that the stripe needs stays until the planned moves have ended. The order in which copies survive is unchanged, since two coordinators rely on it.
-With longer outages, the simulator had shown the false report in 4 of 1,000 seeds. It showed none in 600 afterwards.
+With longer outages, the simulator had shown the false report in 4 of 1,000 seeds. It showed none in 600 afterwards, and the test's command passed 102 of 102 runs at a load of 70 to 200.
+Random pauses during the initial sets were meant to raise the failure rate, but reproduced nothing in 21 runs without the fix.
 
 I first blamed the reuse of the last survey. That is [another defect](bugs/zone-tolerance-after-short-outage.md), but it concerns only objects that are set during the outage.
 
