@@ -87,7 +87,7 @@ class Scenario:
     def fill_cache(self) -> None:
         self.log_event("fill")
         names = [
-            self.deployment.start_worker("write", "analytics", i, ["scratch/"]) for i in (1, 2)
+            self.deployment.start_worker("write", "analytics", i, ["scratch/"]) for i in range(4)
         ]
         deadline = time.monotonic() + 120
         while self.fetch_status()["evictions_by_cause"]["writes"] < 20:
