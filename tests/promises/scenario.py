@@ -247,7 +247,7 @@ class Scenario:
             self.failures.append(f"the backfill uses {used_bytes} bytes of {self.quota}")
 
     def check_stripes(self) -> None:
-        """`inspect` omits a chunk that a former member still holds, so this retries for 20 s."""
+        """`inspect` omits a chunk that a former member holds until a full member has room."""
         nodes = self.deployment.read_description()["nodes"]
         running_ids = {nodes[index]["id"] for index in self.running_nodes}
 
@@ -259,12 +259,17 @@ class Scenario:
 
         keys = [key for keys in self.stable_keys.values() for key in keys[:100]]
         self.counts["inspected stripes"] = len(keys)
-        deadline = time.monotonic() + 20
-        while keys and time.monotonic() < deadline:
+        for _ in range(4):
+            status = self.fetch_status()
             with ThreadPoolExecutor(4) as executor:
                 keys = list(itertools.compress(keys, executor.map(lacks_chunks, keys)))
-        if keys:
-            self.failures.append(f"{len(keys)} stripes lack chunks, such as {keys[0]}")
+            if not keys:
+                return
+            time.sleep(4)
+        message = f"{len(keys)} stripes lack chunks, such as {self.deployment.inspect_key(keys[0])}"
+        self.log_event(f"{message}; {status['move_backlog_bytes']} bytes wait for a move")
+        if not status["move_backlog_bytes"] or status["degraded_object_count"]:
+            self.failures.append(message)
 
     def check_memory(self) -> None:
         """P5. Chunks that a rebalance is moving exist twice, so this waits for up to 20 s."""
