@@ -145,6 +145,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Independent check of snapshots, pod replacement and diagnosis before 0.4.0](independent-check-0.4.0-snapshots-pods-diagnosis.md)
 - [Independent check of TLS and the S3 gateway](independent-check-0.4.0-tls-and-s3.md)
 - [Independent check of zones and scale](independent-check-0.4.0-zones-and-scale.md)
+- [Independent check of release 0.4.0](independent-check-0.4.0-release.md)
 - [Release checks of 0.4.0](release-0.4.0.md)
 
 ## Measurements
