@@ -104,12 +104,16 @@ TEST_F(MapDistributionTest, FirstMapHasNoUnpublishedConfiguration) {
 }
 
 TEST_F(MapDistributionTest, NodeGetsTheUpdatesThatItsDistributorHasDiscarded) {
-  FormCluster(32, 16);
-  AddNode();
+  constexpr uint64_t kMemoryBytesWithoutSlots = 512 * kKiB;
+  options.max_direct_map_change_count = 0;
+  FormCluster(28, 16);
   // Its id is the last, so it is no distributor.
   SimulatedProcess& follower = *nodes[9].process;
   follower.Pause();
-  network.RunFor(6s);
+  AddNode(kMemoryBytesWithoutSlots);
+  network.RunFor(5s);
+  AddNode(kMemoryBytesWithoutSlots);
+  network.RunFor(1500ms);
   follower.Resume();
   ASSERT_TRUE(WaitUntilStable());
   network.RunFor(4s);
