@@ -1,5 +1,7 @@
 // Full chunk sources, copies whose originals may return, and the permission to evict.
 
+#include <gtest/gtest-spi.h>
+
 #include "controller/stored_state.h"
 #include "node/membership/membership_service.h"
 #include "placement/configuration.h"
@@ -135,6 +137,25 @@ TEST_F(RepairMemoryTest, FullNodesThatAreEachOthersSourcesExchangeTheirChunks) {
   StartTwoGroups(0.8);
   ReplaceMembers({{0, &GetMember(0), &GetMember(1)}, {1, &GetMember(1), &GetMember(0)}});
   ExpectRecovery();
+}
+
+using ExchangeKnownIssueTest = RepairMemoryTest;
+
+// See journal/simulator-slow-rebalance.md.
+TEST_F(ExchangeKnownIssueTest, FullNodesWithLoweredMemoryContinueTheirExchangeWithinTwoMinutes) {
+  StartTwoGroups(0.8);
+  const std::array nodes = {&GetMember(0), &GetMember(1)};
+  ReplaceMembers({{0, nodes[0], nodes[1]}, {1, nodes[1], nodes[0]}});
+  for (SimulatedNode* node : nodes) {
+    node->memory_bytes = node->GetStore().GetStatistics().used_bytes * 4 / 5;
+    cluster->RestartNode(*node, node->StopWithMemory(/*is_reload=*/true));
+  }
+  GetNetwork().RunFor(30s);
+  const uint64_t copied_count = GetNetwork().GetCounter("repair.copied_chunk");
+  GetNetwork().RunFor(2min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(GetNetwork().GetCounter("repair.copied_chunk"), copied_count),
+                          "copied_count");
+  ExpectConvergence();
 }
 
 TEST_F(RepairMemoryTest, FullSourceFreesOnlyDeletedAndCopiedChunks) {
