@@ -35,6 +35,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Which memory repair may take](repair-memory.md): Free memory for a node that may return, which gets its former slots back.
 - [Repair in a full cache](repair-allowance.md): Repair may evict what the writes would evict within 10 minutes.
 - [Get latency while a rack is repaired](rack-repair.md): Replacements create work at most 8 times as fast as the nodes repair.
+- [What a lost rack and joining nodes cost](membership-change-cost.md): Repair and the controller batch their messages; the rest is a wait for cores.
 - [Get latency under combined faults](combined-faults.md): A get without a spare chunk requests one at once, and one slow holder does not raise the reply timeout.
 
 ## Node memory

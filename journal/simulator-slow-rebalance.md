@@ -10,3 +10,6 @@ A second kind occurred once in 400 seeds: two full nodes were each other's chunk
 other's release before it evicts, but the simulator allows 2 minutes without progress.
 
 **Decision.** The limit stays, and so does the pace of a rebalance. Such a seed can therefore recur: this was one in over 28,000.
+
+**A script for the second kind.** `ExchangeKnownIssueTest` makes two nodes exchange their only slots, and then lowers the memory of both. Nothing moves for 435 s: `kReleaseTimeout`, and then `kSlotMoveTimeout`. Both then evict, and finish.
+If the memory is lowered before either has copied a chunk, neither has anything that it may evict, and nothing moved in 25 minutes. The sources keep their chunks throughout. The waits stay, because a shorter one would evict in the cases where the release does come.
