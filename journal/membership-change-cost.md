@@ -35,6 +35,17 @@ Requests between servers in 90 s with a lost rack, in thousands of packets:
 | During growth, 24% of the user time encoded the state file, and 5% searched the list of 300 nodes. | No copies of the configurations, and an index. | The copies were half of the former. Not measured again. |
 | Joining nodes took slots of groups whose silent members were about to be replaced. That removed a further chunk from its position, and exempted the replacements from their pacing. | Such a group waits for its replacements. | 77 changes instead of 115 in the 10 s after the join. |
 
+**Joining nodes slowed the repair.** Being empty, each took four times its share of the rack's slots, and read them at the same rate as any node. The join's other moves wait behind that. The factor now falls to 1.5 where
+it would exceed an eighth of a node's slots. With 50 nodes of 12 MB and 64 groups:
+
+| | stripes decoded after 170 s | decoding ends, s | the join ends, s | evictions in 870 s |
+| --- | --- | --- | --- | --- |
+| a rack alone | 4,436 | 320 | | |
+| with a join, factor 4 | 2,919 | 820 | 870 | 3,591 |
+| with a join, factor 1.5 | 3,697 | 620 | 720 | 3,529 |
+
+The gain is small there, because a node inherits only two slots on average, and the limit rounds up to four. This change is later than the runs below.
+
 ## On processes
 
 One run each, on an idle 32-core machine, at `e503c343` with the client's changes and 128 threads for the preload. No get missed, and no set failed.

@@ -18,6 +18,10 @@ namespace {
 // A node inherits at most this multiple of its proportional share of the failed nodes' slots.
 // Without a limit an empty node would get them all, and would rebuild every chunk by itself.
 constexpr double kMaxRebuildShareFactor = 4;
+// The slowest node sets the time to full redundancy, which is minutes after the loss of a rack. So
+// the factor falls, down to the minimum, where it would exceed this fraction of a node's slots.
+constexpr double kMaxRebuildSlotFraction = 1.0 / 8;
+constexpr double kMinRebuildShareFactor = 1.5;
 // A slot is large from this fraction of the smallest node's capacity on.
 constexpr double kLargeSlotFraction = 1.0 / 8;
 // A node is overloaded if its slots need more than this fraction of its capacity.
@@ -284,8 +288,12 @@ class Planner {
     if (former) return former;
 
     const bool is_rebuild = removed && HasFailed(*removed);
+    const auto failed_count = static_cast<double>(failed_slot_count_);
     const double rebuild_limit_per_byte =
-        kMaxRebuildShareFactor * static_cast<double>(failed_slot_count_) / total_weight_;
+        std::clamp(
+            kMaxRebuildSlotFraction * static_cast<double>(groups_.size() * input_.slot_count),
+            kMinRebuildShareFactor * failed_count, kMaxRebuildShareFactor * failed_count) /
+        total_weight_;
     std::optional<NodeIndex> best;
     std::tuple<size_t, bool, double, bool, double, bool, size_t, uint64_t> best_cost;
     for (const NodeIndex node : eligible_nodes_) {

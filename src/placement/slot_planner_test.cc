@@ -119,6 +119,21 @@ TEST_F(SlotPlannerTest, RebuildIsSpreadEvenIfAnEmptyNodeExists) {
   ExpectProportionalSlots();
 }
 
+TEST_F(SlotPlannerTest, EmptyNodesRebuildLittleMoreOfARackThanTheOthers) {
+  AddRacks(10, 20);
+  groups = PlanNewGroups(input, 1024, 1);
+  for (PlannerNode& node : std::span(input.nodes).first(20))
+    node.disposition = NodeDisposition::kFailed;
+  AddRacks(10, 2);
+  std::vector<int> rebuild_counts(input.nodes.size());
+  for (const SlotChange& change : ApplyPlansUntilStable()) {
+    rebuild_counts[GetIndex(change.added.value())] += change.reason == ChangeReason::kFailure;
+  }
+  // The mean is 8.2.
+  EXPECT_LE(*absl::c_max_element(rebuild_counts), 13);
+  ExpectProportionalSlots();
+}
+
 TEST_F(SlotPlannerTest, ReturningRackGetsAlmostOnlyItsFormerSlots) {
   AddRacks(10, 20);
   const std::vector<std::vector<Member>> original = groups = PlanNewGroups(input, 1024, 1);
