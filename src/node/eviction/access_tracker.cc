@@ -1,6 +1,7 @@
 #include "node/eviction/access_tracker.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "node/eviction/key_position.h"
 
@@ -43,10 +44,9 @@ void AccessTracker::RecordRead(GroupIndex group, std::string_view key) {
 
 void AccessTracker::UpdatePolicy() {
   if (!policy_.SetClock(store_.GetChunkStore().GetTurnovers())) return;
-  constexpr size_t kMaxTickCount = 256;
-  if (recent_ticks_.size() == kMaxTickCount) recent_ticks_.erase(recent_ticks_.begin());
-  recent_ticks_.push_back({environment_.GetTime().time_since_epoch(),
-                           ConvertToTick(store_.GetChunkStore().GetTurnovers())});
+  std::shift_left(recent_ticks_.begin(), recent_ticks_.end(), 1);
+  recent_ticks_.back() = {environment_.GetTime().time_since_epoch(),
+                          ConvertToTick(store_.GetChunkStore().GetTurnovers())};
   std::vector<EvictionPolicy::Sample> samples;
   for (size_t size_class = 0; size_class < kSizeClassCount; ++size_class) {
     const uint64_t value_count = store_.GetTotals().size_classes[size_class].value_count;
@@ -104,7 +104,7 @@ ObjectUsage AccessTracker::GetUsage(const EntryHeader& header) const {
       header.history,
       header.stripe.size_bytes * groups_.GetParameters().scale_divisor < kMinLargeValueBytes,
       GetCodedBytes(header.stripe)};
-  const auto next = std::ranges::upper_bound(
+  const auto* const next = std::ranges::upper_bound(
       recent_ticks_, Duration(std::chrono::seconds(header.access_time_seconds)), {},
       &Tick::start_time);
   if (header.history.is_read && next != recent_ticks_.begin() &&

@@ -3,7 +3,6 @@
 
 #include <array>
 #include <string_view>
-#include <vector>
 
 #include "node/eviction/eviction_policy.h"
 #include "node/eviction/history_refresher.h"
@@ -52,13 +51,19 @@ class AccessTracker {
   // Call when repair takes memory in a full cache to which writes add.
   void RecordRepair() { repair_end_time_ = environment_.GetTime() + kInUseTimeout; }
 
-  void WriteSnapshot(ByteWriter& writer) const { writer.WriteFields(policy_); }
-  [[nodiscard]] bool RestoreSnapshot(ByteReader& reader) { return reader.ReadFields(policy_); }
+  void WriteSnapshot(ByteWriter& writer) const {
+    writer.WriteSizedFields(policy_, kAppended, recent_ticks_, repair_end_time_);
+  }
+  [[nodiscard]] bool RestoreSnapshot(ByteReader& reader) {
+    return reader.ReadSizedFields(policy_, kAppended, recent_ticks_, repair_end_time_);
+  }
 
  private:
   struct Tick {
     Duration start_time{0};
     uint32_t number = 0;
+
+    STRIPECACHE_FIELDS(start_time, number)
   };
 
   ObjectUsage GetUsage(const EntryHeader& header) const;
@@ -69,7 +74,9 @@ class AccessTracker {
   ObjectStore& store_;
   HistoryRefresher refresher_;
   EvictionPolicy policy_;
-  std::vector<Tick> recent_ticks_;  // Converts the time of an access to the policy's clock.
+  // Converts the time of an access to the policy's clock. The newest is last. It has no pointer,
+  // because the memory keeper reads it after a crash.
+  std::array<Tick, 256> recent_ticks_;
   TimePoint repair_end_time_ = TimePoint::min();
   std::array<SampleCursor, kSizeClassCount> cursors_;
 };

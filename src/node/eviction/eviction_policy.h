@@ -72,10 +72,11 @@ class EvictionPolicy {
   double GetSavingRate(ObjectUsage usage, std::optional<double> recompute_cost,
                        Ranking ranking = Ranking::kDefault) const;
 
-  // Carries the model across a reload. The read counts of evicted keys start empty.
-  STRIPECACHE_SIZED_FIELDS(clock_, update_time_, object_count_, weighted_log_cost_, written_bytes_,
-                           classes_, kAppended, typical_known_cost_, known_cost_bytes_, kAppended,
-                           has_unread_surplus_)
+  // Carries the model across a reload. The read counts of evicted keys start empty. The fields
+  // of AccessTracker follow, so append a new field there.
+  STRIPECACHE_FIELDS(clock_, update_time_, object_count_, weighted_log_cost_, written_bytes_,
+                     classes_, kAppended, typical_known_cost_, known_cost_bytes_, kAppended,
+                     has_unread_surplus_, kAppended, bursts_)
 
  private:
   static constexpr size_t kClassCount = 44;

@@ -24,6 +24,8 @@ class WriteBurstDetector {
   // Returns the read count of the values of the present burst, if there is one.
   std::optional<uint8_t> FindBurst() const;
 
+  STRIPECACHE_FIELDS(usual_, recent_)
+
  private:
   struct Counts {
     double write_count = 0;
@@ -31,6 +33,8 @@ class WriteBurstDetector {
     double first_read_count = 0;
 
     void AddCounts(const Counts& other);
+
+    STRIPECACHE_FIELDS(write_count, written_bytes, first_read_count)
   };
   // The last element has the higher read counts.
   using Interval = std::array<Counts, kReadCountLimit + 1>;
