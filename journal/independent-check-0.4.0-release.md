@@ -45,14 +45,18 @@ another key's value, a `lost` miss, a miss without a cause, an eviction of a res
 
 | commit | cluster | calls | verified | seeded faults detected | violations |
 | --- | --- | --- | --- | --- | --- |
-| 2680b97e, two runs | as above | 52,879 | 251 GB | 138 of 138 | none |
-| b8d1fc1c | as above | 22,867 | 120 GB | 76 of 76 | none |
-| 727f65ec | as above | 22,761 | 114 GB | 81 of 81 | none |
+| 2680b97e, two runs | default | 52,879 | 251 GB | 138 of 138 | none |
+| b8d1fc1c | default | 22,867 | 120 GB | 76 of 76 | none |
+| 727f65ec | default | 22,761 | 114 GB | 81 of 81 | none |
 | 7d301985 | 80 nodes of 150 MB, sizes divided by 32 | 88,444 | 18 GB | 79 of 79 | none |
-| 446ae995 | as above the table | 20,667 | 99 GB | 79 of 79 | none |
+| 446ae995 | default | 20,667 | 99 GB | 79 of 79 | none |
 | dc0e0414, pauses and combined | 80 nodes of 150 MB, sizes divided by 64 | 117,019 | 14 GB | 85 of 85 | none in the calls; see below |
+| 812a6907, combined | 80 nodes of 110 MB, sizes divided by 32 | 43,100 | 10 GB | all | none |
+| 812a6907, three reloads of every node | 40 nodes of 100 MB, sizes divided by 16, 70% in use | 18,604 | 10 GB | all | none |
+| e1e00737 | default | 23,110 | 119 GB | 77 of 77 | none |
+| 14be7398 | default | 25,866 | 130 GB | 77 of 77 | none |
 
-With 40 nodes and full sizes, redundancy returned 15 to 27 s after the kills and 21 to 59 s after a rack's loss. The final Pss was 1.04 to 1.05 times the coded bytes.
+With 40 nodes and full sizes, redundancy returned 15 to 45 s after the kills and 16 to 59 s after a rack's loss. The final Pss was 1.04 to 1.05 times the coded bytes.
 
 **Two runs ended with one stripe of which `inspect` showed a chunk too few,** after `status` had counted no degraded object. The first inspected once, seconds after a join. The second, at dc0e0414, retried for 20 s.
 `inspect` does not ask a former member for its chunk, and a move to a full member waits for writes, which had ended. That would explain both, but it is not established: neither run recorded the backlog, and no later one repeated the case.
@@ -79,7 +83,7 @@ The simulator ran the fixture of `RepairAllowanceTest` with delays and racks tha
 | 80%; a sixth | 29 | 0 to 20 of 697 | 0 to 10 | 0 to 9 | 128 to 336 objects |
 | 100%; a twelfth, also after a reload of all nodes | 12 | 127 to 141 of 871 | 126 to 141 | 128 to 138 | none |
 
-So the change removes the outliers, and does not delay the repair of a cache that is read evenly. Objects in use that nearly fill the remaining nodes still lose up to 1.4%.
+At 14be7398, the three rows had 0, 0 to 9, and 128 to 142 misses. So the change removes the outliers, and does not delay the repair of a cache that is read evenly. Objects in use that nearly fill the remaining nodes still lose up to 1.4%.
 
 ## The cluster time
 
@@ -99,16 +103,24 @@ The last two rows are in [the limits](../docs/limits.md). The last is new in thi
 Commit 025d558b lets a node omit the unneeded bytes of a block. Without the host cache, 22,289 ranges at the edges of blocks, chunks and values, and 14,338 reads of 1 to 30 columns, all returned the right bytes.
 Three of 16 nodes were paused or killed throughout. The nodes had the new code, release 0.3.1 or both, and one client had release 0.3.1.
 
+## A small descriptor limit
+
+This tests commit 647a621e. Four threads of a process with a limit of 48 set and read values on 48 nodes, of which three at a time were paused for 0.5 to 12 s. The main thread opened a file every 2 ms.
+In two runs, none of 13,013 calls failed, was wrong or took over 0.5 s, and no `open` failed. At 2680b97e, 3,447 and 3,349 did.
+
 ## Changed tests and promises
 
 | change since 2680b97e | verdict |
 | --- | --- |
 | The simulator's lister accepts a `lost` name without a committed write. | Weaker, and right. It needs a reset after a set of that key, where no member can know the outcome. Values are checked as before. |
 | The test of physical pages pauses the node, and counts only the mapped part of a file's huge page. | As strict for the node's own memory. |
-| The deadline test, the dataset tests and two mutations follow renamed or changed code. | As strict. |
+| The deadline test dates the call's start at boot, instead of an hour back. | As strict: the deadline has passed in both. |
+| The dataset tests and two mutations follow renamed or changed code. | As strict. |
+| The test of a lagging follower adds nodes during its pause. | Its assertions are unchanged. |
+| Commit 3b587877 judges a stripe's zone dependence without its duplicates. | By reading, it can only report a dependence more often and free a duplicate later. `test_zones.py` passed once, which says little about a failure of 2 runs in 75. |
 | `docs/promises.md` | Only links and wording changed. |
 
 ## Not checked
 
-More than m lasting faults, resets, zones, etcd, one-way links, a real network and so the TLS window, latency, the miss ratio against LRU, leases, `memoize`, snapshots, multipart uploads, the Redis gateway, revocation and sanitizer builds.
+More than m lasting faults, resets, zones under this workload, etcd, one-way links, a real network and so the TLS window, latency, the miss ratio against LRU, leases, `memoize`, snapshots, multipart uploads, the Redis gateway, revocation and sanitizer builds.
 No set was refused in any run, so only the seeded faults exercise that rule. A cold object that vanished as `no_record` would pass for an evicted one.
