@@ -82,7 +82,7 @@ The comparisons above were made while the client's window was still changing. Wi
 | 200, 1,000 | 277 | 3,922 | 403 |
 | 1,000, 1,000 | 54 | | 127 |
 
-On emulated links it takes [a third of the time](../docs/benchmarks.md#broadcast), and 1.75 times that of the link. Ordinary traffic did not change. In three alternating runs of the `scaled` profile
+On emulated links it takes [a third of the time](measurements-0.4.0.md#broadcast), and 1.75 times that of the link. Ordinary traffic did not change. In three alternating runs of the `scaled` profile
 with 2 GB, 1% of the nodes paused and a kill, on an idle machine, p50 was 1.54 ms before and 1.52 after, and p99 2.75 (2.65 to 3.18) and 2.88 (2.79 to 2.92).
 The 15,138 gets of a run made 1 to 6 requests to replicas. These runs preceded the change for parity holders.
 

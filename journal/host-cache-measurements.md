@@ -1,6 +1,6 @@
 # Measurements of the host cache
 
-[docs/benchmarks.md](../docs/benchmarks.md#host-cache) has the figures from an idle machine. This file has the choices behind the method, the miss, and
+[measurements-0.4.0.md](measurements-0.4.0.md#host-cache) has the figures from an idle machine. This file has the choices behind the method, the miss, and
 figures from 8 reserved cores of a machine whose other 24 had a load of 80 to 140. Those share memory bandwidth and the hypervisor, and are single runs.
 
 ## Method
