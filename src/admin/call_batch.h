@@ -36,16 +36,23 @@ class CallBatch {
   void FinishEarly() { is_finished_ = true; }
 
  private:
+  static constexpr int kMaxExtensionCount = 8;  // Without a response between them.
+
   static Duration GetThreadCpuTime() {
     timespec time{};
     clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
     return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
   }
 
-  void RestartTimer() {
-    timer_ = loop_.StartTimer(timeout_, [this, start_cpu_time = GetThreadCpuTime()] {
-      if (GetThreadCpuTime() - start_cpu_time > timeout_ / 4) return RestartTimer();
-      is_finished_ = true;
+  void RestartTimer(int extension_count = 0) {
+    const Duration start_cpu_time = GetThreadCpuTime();
+    timer_ = loop_.StartTimer(timeout_, [this, extension_count, start_cpu_time] {
+      const bool was_busy = GetThreadCpuTime() - start_cpu_time > timeout_ / 4;
+      if (was_busy && extension_count < kMaxExtensionCount) {
+        RestartTimer(extension_count + 1);
+      } else {
+        is_finished_ = true;
+      }
     });
   }
 
