@@ -596,6 +596,8 @@ These are all the rounds behind [benchmarks.md](../docs/benchmarks.md), at commi
 
 - **Faults cost the most with the defaults at 80%.** The Python p99 rose 3.4, 2.9 and 2.4 times, with at most 0.4 stolen cores. In C++, it rose 1.2 and 1.1 times with TLS in rounds 1 and 3, and 1.1 and 0.9 times in plain text.
   The cause was not isolated. Decoding and repair add about 10% of CPU time, on a machine on which Python, TLS and the emulated links already compete, so the probable cause is a [link that falls below the offered load](processing-allowance.md). The slow gets are the large ones, except in round 1.
+  A later attempt on another machine, at `04cb1ae6`, did not reproduce it. Its one quiet round had a p99 of 765 ms without faults and 896 with them. The guess that the unscaled repair rate causes it was not supported: at 1/256 of the memory, it was 996.
+  In two more rounds, with up to 292 s of steal time in a run, the three were 1,807, 13,796 and 2,405, and 13,726, 10,613 and 9,586. At this load, the tail follows the cores that the machine really gets.
 - **Steal time was not rare.** The cores waited 282, 155 and 27 s for the hypervisor's in rounds of 440 s. Only each variant's worst run was recorded, not its round. The five C++ variants of round 2 ran within 90 s, and three of them have a tail far above their other rounds. No time remained to repeat runs.
 - **TLS meets its target of 1.1 only in the pooled figures.** Its p99 was 1.20, 0.53 and 0.94 times that of plain text, whose round 2 was slow. Its p50 was 1.11, 1.01 and 1.04 times.
 - **Small gets are slower than at the baseline,** by 4% to 14% at the p50 of `scaled`. 32 processes on loopback read 5% to 6% less than with 0.3.1.
