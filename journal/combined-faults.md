@@ -51,7 +51,8 @@ On processes, with one run each on an idle 32-core machine:
 | with all of the client's changes, under `perf record`, while the virtual CPUs waited 2,400 s for their host | 2.1 to 7.8 | 5.6 to 232 | 471 |
 
 The second run is no comparison, but it shows that this benchmark collapses when the machine lacks cores. In it, gets that hedged to an unasked holder were under 0.05% after the replacements, against 0.7% in the first.
-Most of the gain from 168 ms therefore precedes the first two changes. [Capacity planning](../docs/capacity.md#combined-faults) has the final runs.
+Most of the gain from 168 ms therefore precedes the first two changes. [One run with all changes](membership-change-cost.md#on-processes) had 15.7 ms, and [the final two](../docs/capacity.md#combined-faults) 37.8 and 23.6 ms, each commit on another VM.
+The commits did not run alternately, so **the client's gain on processes is unproven, and a regression after the 15.7 ms is not excluded.** The worst second fell from 284 ms to 40 and 109.
 
 ## Misses after reloads of small nodes
 
